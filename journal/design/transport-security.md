@@ -1,5 +1,7 @@
 # Authentication and encryption
 
+The last paragraph of the options, on token keys, is superseded by [tokens with claims](tokens-with-claims.md).
+
 ## Problem
 
 Jobs run untrusted code on the nodes. They can connect to every socket, and bind the port or the

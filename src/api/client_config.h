@@ -25,6 +25,8 @@ struct ClientConfig {
   std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;
   std::vector<Seed> named_seeds;  // If not empty, the entries of the file, which give `seeds`.
   std::string tenant_name;        // See RootClientOptions::tenant_name.
+  // Shared by the copies of this object, and so by all clients of a program.
+  std::shared_ptr<InterimCredential> interim_credential = std::make_shared<InterimCredential>();
 };
 
 // Reads `path` or, if it is empty, the file that RAMVOL_CONFIG names. Errors name the line.

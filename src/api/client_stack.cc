@@ -17,12 +17,6 @@ namespace {
 // An operation fails within this time of the handshake that made it fail.
 constexpr Duration kWarningLifetime = 10s;
 
-// The version is empty until the node has registered with a root leader of 0.3.0 or later.
-bool may_lack_node_proof(const control::NodeSummary& node) {
-  return node.state() != control::NODE_DEAD &&
-         (node.version().empty() || node.version() == "0.1.0" || node.version() == "0.2.0");
-}
-
 std::string get_default_holder_name() {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), HOST_NAME_MAX);
@@ -51,23 +45,37 @@ Result<void> ClientStack::load_credential() {
   }
   return decode_token(config_.token).map([&](const Token& token) {
     credential_ = token.credential;
-    token_route_ = token.route;
+    token_seeds_ = token.seed_addresses;
+    if (credential_.principal.claims.role == Role::kVolume) {
+      token_route_ = token.route;
+    }
   });
 }
 
+std::optional<Key> ClientStack::reload_secret() const {
+  if (config_.secret_file.empty()) {
+    return std::nullopt;
+  }
+  const Result<Key> secret = load_secret_file(config_.secret_file);
+  return secret ? std::optional(*secret) : std::nullopt;
+}
+
 Result<void> ClientStack::create_clients(DataClientOptions options) {
-  auto loop = EventLoop::create({.credential = credential_,
-                                 .prefers_unix_socket = true,
-                                 .tls_policy = config_.tls_policy,
-                                 .warning_handler = [this](const std::string& message) {
-                                   last_warning_ = message;
-                                   last_warning_time_ = loop_->get_time();
-                                 }});
+  auto loop = EventLoop::create(
+      {.credential = credential_,
+       .credential_sources = {[this] { return reload_secret(); }, config_.interim_credential},
+       .prefers_unix_socket = true,
+       .tls_policy = config_.tls_policy,
+       .warning_handler = [this](const std::string& message) {
+         last_warning_ = message;
+         last_warning_time_ = loop_->get_time();
+       }});
   RAMVOL_RETURN_IF_ERROR(loop);
   loop_ = std::move(*loop);
   timers_ = std::make_unique<TimerQueue>(*loop_);
 
   std::vector<Address> seeds = config_.seeds;
+  std::ranges::copy(token_seeds_, std::back_inserter(seeds));
   if (token_route_) {
     for (const Member& member : token_route_->configuration.get_members()) {
       seeds.push_back(member.address);
@@ -78,7 +86,7 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
                                 .named_seeds = config_.named_seeds,
                                 .default_near_node = config_.local_node,
                                 .refreshes_view = true,
-                                .tenant_name = config_.tenant_name});
+                                .tenant_name = token_route_ ? "" : config_.tenant_name});
   if (options.holder_name.empty()) {
     options.holder_name = get_default_holder_name();
   }
@@ -148,19 +156,6 @@ Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
     return wait_for_result<std::shared_ptr<VolumeIo>>(
         [&](const auto& callback) { data_client_->attach(request, callback); });
   });
-}
-
-Result<std::string> ClientStack::create_token(const VolumeRoute& route, bool is_read_only) {
-  if (token_route_) {
-    return make_error(
-        ErrorCode::kPermissionDenied,
-        "a token for volume={} can only be created with secret_file, not with a token", route.name);
-  }
-  const auto nodes = wait_for_result<std::vector<control::NodeSummary>>(
-      [&](const auto& callback) { root_client_->list_nodes(callback); });
-  RAMVOL_RETURN_IF_ERROR(nodes);
-  return encode_token(credential_.key, route, is_read_only,
-                      std::ranges::none_of(*nodes, may_lack_node_proof));
 }
 
 void ClientStack::report_seal(const std::string& volume_name) {

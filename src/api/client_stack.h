@@ -26,12 +26,17 @@ class ClientStack {
   ~ClientStack();
 
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  // As it was loaded at the start.
+  [[nodiscard]] const Credential& get_credential() const { return credential_; }
+  [[nodiscard]] bool has_volume_token() const { return token_route_.has_value(); }
+  // The file is read when a node refuses the secret.
+  void set_secret_file(std::filesystem::path path) { config_.secret_file = std::move(path); }
   EventLoop& get_loop() { return *loop_; }
   RootClient& get_root_client() { return *root_client_; }
   DataClient& get_data_client() { return *data_client_; }
 
-  // Asks the root group, or with a token takes the route from it. No callback of this class runs
-  // inside the call that registered it.
+  // Asks the root group, or with a volume's token takes the route from it. No callback of this
+  // class runs inside the call that registered it.
   void find_route(const std::string& volume_name, Callback<VolumeRoute> callback);
 
   // Like find_route(). A writer waits for the deletion of another process's temporary volume, and
@@ -41,10 +46,6 @@ class ClientStack {
 
   void attach(const std::string& volume_name, const AttachOptions& options,
               Callback<std::shared_ptr<VolumeIo>> callback);
-
-  // Fails with kPermissionDenied without the cluster secret. Runs the loop, to ask the root whether
-  // every node can prove itself to the token's holder.
-  [[nodiscard]] Result<std::string> create_token(const VolumeRoute& route, bool is_read_only);
 
   // Calls start(callback), and runs the loop until that callback has run. For example:
   //   stack.wait_for_result<void>([&](auto callback) { volume->release_async(callback); });
@@ -80,12 +81,14 @@ class ClientStack {
   explicit ClientStack(ClientConfig config);
 
   Result<void> load_credential();
+  [[nodiscard]] std::optional<Key> reload_secret() const;
   Result<void> create_clients(DataClientOptions options);
   [[nodiscard]] Result<void> check_owner(const AttachRequest& request) const;
 
   ClientConfig config_;
   Credential credential_;
   std::optional<VolumeRoute> token_route_;
+  std::vector<Address> token_seeds_;
   std::string last_warning_;
   Time last_warning_time_{};
   std::unique_ptr<EventLoop> loop_;

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include "auth/node_proof.h"
+#include "auth/ticket.h"
 #include "base/error.h"
 #include "control/limits.h"
 #include "wire/salvage_marker.h"
@@ -12,15 +13,28 @@
 namespace ramvol {
 namespace {
 
-// The text is the prefix and, in base64url: a CRC32C of the rest, a TokenHeader, the members, a
-// TokenLayer and the members for each layer, and the volume name. Only the volume id, is_read_only
-// and the layers' ids are authenticated; the rest is a hint.
-// A last member with this id has the NodeKeyDigest as its incarnation. Earlier releases take it for
-// a learner that does not answer.
+// The text is the prefix and, in base64url, a CRC32C of the rest and then:
+//
+//   a TokenHeader, the seed addresses, the encoded credential and, for a volume, its route
+//
+// A route is a RouteHeader, the members, a TokenLayer and the members for each layer, and the
+// volume's name. Only the layers' ids are authenticated, by their keys; the rest is a hint.
+//
+// A token of release 0.3.0 is only a route, whose header has the key. The initial value of the CRC
+// tells the two formats apart.
+constexpr std::uint32_t kInitialChecksum = 2;
+constexpr std::uint32_t kLegacyInitialChecksum = 0;
+
+// In a token of release 0.3.0, a last member with this id has the NodeKeyDigest as its incarnation.
 constexpr ReplicaId kNodeKeyMemberId{UINT32_MAX};
 
 struct TokenHeader {
-  Key key{};
+  std::uint16_t seed_count = 0;
+  std::uint16_t credential_bytes = 0;
+};
+
+struct RouteHeader {
+  Key legacy_key{};
   VolumeId volume_id{};
   VolumeParameters parameters;
   std::uint64_t configuration_version = 0;
@@ -68,28 +82,34 @@ VolumeParameters remove_placeholder_ttl(VolumeParameters parameters) {
   return parameters;
 }
 
-std::optional<Token> decode_records(Bytes input) {
-  const auto checksum = consume_record<std::uint32_t>(input);
-  if (checksum != compute_crc32c(input)) {
-    return std::nullopt;
-  }
-  const auto header = consume_record<TokenHeader>(input);
+// Returns the header.
+std::optional<RouteHeader> decode_route(Bytes input, VolumeRoute& route) {
+  const auto header = consume_record<RouteHeader>(input);
   if (!header) {
     return std::nullopt;
   }
-  Token token{
-      .credential = {Principal::make_volume_holder(header->volume_id, header->is_read_only != 0),
-                     header->key},
-      .route = {.volume_id = header->volume_id,
-                .parameters = remove_placeholder_ttl(header->parameters),
-                .configuration = {.version = header->configuration_version},
-                .leader_hint = header->leader_hint}};
-  token.route.layers.resize(header->parameters.layer_count);
-  if (!consume_members(input, header->member_count, token.route.configuration) ||
-      !std::ranges::all_of(token.route.layers,
+  route = {.volume_id = header->volume_id,
+           .parameters = remove_placeholder_ttl(header->parameters),
+           .configuration = {.version = header->configuration_version},
+           .leader_hint = header->leader_hint};
+  route.layers.resize(header->parameters.layer_count);
+  if (!consume_members(input, header->member_count, route.configuration) ||
+      !std::ranges::all_of(route.layers,
                            [&](VolumeRoute& layer) { return consume_layer(input, layer); })) {
     return std::nullopt;
   }
+  route.name = to_string_view(input);
+  return header;
+}
+
+std::optional<Token> decode_legacy_records(Bytes input) {
+  Token token;
+  const std::optional<RouteHeader> header = decode_route(input, token.route);
+  if (!header) {
+    return std::nullopt;
+  }
+  token.credential = {Principal::make_volume_holder(header->volume_id, header->is_read_only != 0),
+                      header->legacy_key};
   Configuration& configuration = token.route.configuration;
   if (configuration.member_count > 0 &&
       configuration.get_members().back().replica_id == kNodeKeyMemberId) {
@@ -97,58 +117,108 @@ std::optional<Token> decode_records(Bytes input) {
         std::exchange(configuration.members[--configuration.member_count], {}).incarnation;
     token.credential.node_key_digest = NodeKeyDigest{digest.high, digest.low};
   }
-  token.route.name = to_string_view(input);
   return token;
+}
+
+std::optional<Token> decode_records(Bytes input) {
+  const auto header = consume_record<TokenHeader>(input);
+  if (!header || header->seed_count > kMaxTokenSeedCount ||
+      input.size() < header->seed_count * sizeof(Address) + header->credential_bytes) {
+    return std::nullopt;
+  }
+  Token token;
+  while (token.seed_addresses.size() < header->seed_count) {
+    token.seed_addresses.push_back(*consume_record<Address>(input));
+  }
+  std::optional<Credential> credential = decode_credential(input.first(header->credential_bytes));
+  input = input.subspan(header->credential_bytes);
+  if (!credential ||
+      (credential->principal.claims.role == Role::kVolume ? !decode_route(input, token.route)
+                                                          : !input.empty())) {
+    return std::nullopt;
+  }
+  token.credential = std::move(*credential);
+  return token;
+}
+
+std::string encode_route(const VolumeRoute& route, const Key& legacy_key, bool is_read_only) {
+  RouteHeader header{.legacy_key = legacy_key,
+                     .volume_id = route.volume_id,
+                     .parameters = route.parameters,
+                     .configuration_version = route.configuration.version,
+                     .leader_hint = route.leader_hint,
+                     .member_count = static_cast<std::uint16_t>(route.configuration.member_count),
+                     .is_read_only = is_read_only};
+  header.parameters.layer_count = static_cast<std::uint8_t>(route.layers.size());
+  std::string records(to_string_view(get_record_bytes(header)));
+  records += to_string_view(std::as_bytes(route.configuration.get_members()));
+  for (const VolumeRoute& layer : route.layers) {
+    records += to_string_view(get_record_bytes(
+        TokenLayer{layer.layer_key, layer.volume_id, layer.stored_bytes,
+                   layer.configuration.version, layer.configuration.member_count}));
+    records += to_string_view(std::as_bytes(layer.configuration.get_members()));
+  }
+  return records + route.name;
+}
+
+std::string encode_text(std::string records, std::uint32_t initial_checksum) {
+  const std::uint32_t checksum = compute_crc32c(to_bytes(records), initial_checksum);
+  records.insert(0, to_string_view(get_record_bytes(checksum)));
+  return kTokenPrefix + absl::WebSafeBase64Escape(records);
 }
 
 }  // namespace
 
-std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only,
-                         bool verifies_nodes) {
-  Configuration configuration = route.configuration;
-  if (verifies_nodes) {
-    const NodeKeyDigest digest = net::derive_node_key_digest(secret);
-    configuration.member_count =
-        std::min<std::uint32_t>(configuration.member_count, kMaxMembers - 1);
-    configuration.add_member(
-        {.incarnation = {digest.high, digest.low}, .replica_id = kNodeKeyMemberId});
+std::string encode_token(const Token& token) {
+  const std::string credential = encode_credential(token.credential);
+  const auto seeds = std::span(token.seed_addresses)
+                         .first(std::min(token.seed_addresses.size(), kMaxTokenSeedCount));
+  std::string records(to_string_view(get_record_bytes(TokenHeader{
+      static_cast<std::uint16_t>(seeds.size()), static_cast<std::uint16_t>(credential.size())})));
+  records += to_string_view(std::as_bytes(seeds));
+  records += credential;
+  if (const Claims& claims = token.credential.principal.claims; claims.role == Role::kVolume) {
+    records += encode_route(token.route, {}, claims.is_read_only);
   }
-  TokenHeader header{
-      .key = derive_credential(secret, Principal::make_volume_holder(route.volume_id, is_read_only))
-                 .key,
-      .volume_id = route.volume_id,
-      .parameters = route.parameters,
-      .configuration_version = route.configuration.version,
-      .leader_hint = route.leader_hint,
-      .member_count = static_cast<std::uint16_t>(configuration.member_count),
-      .is_read_only = is_read_only};
-  header.parameters.layer_count = static_cast<std::uint8_t>(route.layers.size());
-  std::string records(to_string_view(get_record_bytes(header)));
-  records += to_string_view(std::as_bytes(configuration.get_members()));
-  for (const VolumeRoute& layer : route.layers) {
-    records += to_string_view(get_record_bytes(TokenLayer{
-        derive_layer_key(secret, route.volume_id, layer.volume_id), layer.volume_id,
-        layer.stored_bytes, layer.configuration.version, layer.configuration.member_count}));
-    records += to_string_view(std::as_bytes(layer.configuration.get_members()));
+  return encode_text(std::move(records), kInitialChecksum);
+}
+
+std::string encode_legacy_token(const Key& secret, const VolumeRoute& route, bool is_read_only) {
+  VolumeRoute keyed_route = route;
+  for (VolumeRoute& layer : keyed_route.layers) {
+    layer.layer_key = derive_layer_key(secret, route.volume_id, layer.volume_id);
   }
-  records += route.name;
-  const std::uint32_t checksum = compute_crc32c(to_bytes(records));
-  records.insert(0, to_string_view(get_record_bytes(checksum)));
-  return kTokenPrefix + absl::WebSafeBase64Escape(records);
+  const NodeKeyDigest digest = net::derive_node_key_digest(secret);
+  Configuration& configuration = keyed_route.configuration;
+  configuration.member_count = std::min<std::uint32_t>(configuration.member_count, kMaxMembers - 1);
+  configuration.add_member(
+      {.incarnation = {digest.high, digest.low}, .replica_id = kNodeKeyMemberId});
+  const Credential credential =
+      derive_credential(secret, Principal::make_volume_holder(route.volume_id, is_read_only));
+  return encode_text(encode_route(keyed_route, credential.key, is_read_only),
+                     kLegacyInitialChecksum);
 }
 
 Result<Token> decode_token(std::string_view text) {
   absl::string_view rest = absl::StripAsciiWhitespace(absl::string_view(text.data(), text.size()));
   std::string records;
+  std::optional<Token> token;
   if (absl::ConsumePrefix(&rest, kTokenPrefix) && absl::WebSafeBase64Unescape(rest, &records)) {
-    if (std::optional<Token> token = decode_records(to_bytes(records))) {
-      return std::move(*token);
+    Bytes input = to_bytes(records);
+    const auto checksum = consume_record<std::uint32_t>(input);
+    if (checksum == compute_crc32c(input, kInitialChecksum)) {
+      token = decode_records(input);
+    } else if (checksum == compute_crc32c(input, kLegacyInitialChecksum)) {
+      token = decode_legacy_records(input);
     }
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the token with length={} is truncated or mistyped; use the whole output of "
-                    "`ramvol token create`, which starts with \"{}\"",
-                    text.size(), kTokenPrefix);
+  if (!token) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the token with length={} is truncated or mistyped; use the whole output of "
+                      "`ramvol token create`, which starts with \"{}\"",
+                      text.size(), kTokenPrefix);
+  }
+  return std::move(*token);
 }
 
 }  // namespace ramvol

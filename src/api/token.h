@@ -1,25 +1,31 @@
-// A token grants access to one volume. It carries the volume's route, so its holder can attach
-// without the root group.
+// The text of a token. It has the holder's credential and some addresses of nodes. The token of a
+// volume also carries the volume's route, so its holder can attach without the root group.
 #pragma once
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "auth/credential.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {
 
+inline constexpr std::size_t kMaxTokenSeedCount = 8;
+
 struct Token {
   Credential credential;
-  VolumeRoute route;
+  VolumeRoute route;                    // Only with Role::kVolume.
+  std::vector<Address> seed_addresses;  // Hints. Only the first kMaxTokenSeedCount are encoded.
 };
 
-// Returns one line of URL-safe text. With `verifies_nodes`, a client refuses daemons before 0.3.0.
-std::string encode_token(const Key& secret, const VolumeRoute& route, bool is_read_only,
-                         bool verifies_nodes = true);
+// Both return one line of URL-safe text. `token` must have a credential that the root has issued.
+std::string encode_token(const Token& token);
+// The format of release 0.3.0. Such a token derives from the secret, and has no id or expiry.
+std::string encode_legacy_token(const Key& secret, const VolumeRoute& route, bool is_read_only);
 
-// Detects a truncated or mistyped token. Only a node can tell whether the key is valid.
+// Fails with kPermissionDenied for a truncated or mistyped token. Only a node can tell whether the
+// credential is valid.
 Result<Token> decode_token(std::string_view text);
 
 }  // namespace ramvol

@@ -1,6 +1,7 @@
 #include "auth/authorization.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -138,6 +139,14 @@ bool matches_pattern(std::string_view pattern, std::string_view name) {
 }
 
 std::string format_token_id(TokenId token_id) { return fmt::format("{:016x}", token_id); }
+
+std::string format_expiry(WallTime time) {
+  std::tm fields{};
+  const std::time_t seconds = time.time_since_epoch().count();
+  return time == kNoExpiry || gmtime_r(&seconds, &fields) == nullptr
+             ? "never"
+             : fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fields);
+}
 
 std::string format_claims(const Claims& claims) {
   if (claims.role == Role::kNode) {

@@ -51,6 +51,9 @@ Result<void> authorize(const Claims& claims, Action action, const Resource& reso
 // Returns 16 hexadecimal digits.
 std::string format_token_id(TokenId token_id);
 
+// Returns a time such as "2027-01-09T20:00:00Z", or "never".
+std::string format_expiry(WallTime time);
+
 // Returns "cluster-secret", "token:<id>" or, without an id, "volume-token:<volume id>".
 std::string format_claims(const Claims& claims);
 

@@ -21,9 +21,13 @@ Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<B
   return digest;
 }
 
+KeyId compute_key_id(const Key& secret) {
+  return load_record<KeyId>(compute_hmac(secret, "key id", {}));
+}
+
 Credential derive_credential(const Key& secret, const Principal& principal) {
   if (principal.has_cluster_secret()) {
-    return {.key = secret};
+    return {principal, secret};
   }
   return {
       principal,

@@ -22,6 +22,11 @@ struct Credential {
 // Returns the HMAC-SHA256 of `label`, a zero byte and the concatenated `parts`.
 Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<Bytes> parts);
 
+KeyId compute_key_id(const Key& secret);
+
+// These two serve the cluster secret, and the volume tokens without an id that release 0.3.0
+// creates. ticket.h has all other tokens.
+
 // Returns the credential of `principal`. A token key reveals neither `secret` nor another key.
 Credential derive_credential(const Key& secret, const Principal& principal);
 

@@ -71,6 +71,7 @@ class InitiatorHandshake final : public Handshake {
   InitiatorHandshake(const Hello& hello, const Credential& credential, ByteQueue& output)
       : hello_(hello), credential_(credential), output_(output) {
     output_.append_bytes(get_record_bytes(hello_));
+    output_.append_bytes(to_bytes(credential_.principal.ticket));
   }
 
   Result<std::optional<Principal>> advance_handshake(Bytes& input) override {
@@ -81,19 +82,17 @@ class InitiatorHandshake final : public Handshake {
       }
       RAMVOL_RETURN_IF_ERROR(answer_challenge(*challenge));
     }
-    if (requests_rings_ && !consume_record<std::uint8_t>(input)) {
+    if (uses_shared_memory() && !consume_record<std::uint8_t>(input)) {
       return std::nullopt;
     }
     return credential_.principal;
   }
 
   [[nodiscard]] bool uses_shared_memory() const override {
-    return hello_.transport_kind == TransportKind::kSharedMemory && !has_rings_;
+    return hello_.transport_kind == TransportKind::kSharedMemory;
   }
 
   [[nodiscard]] std::optional<Key> get_proof_binding() const override { return binding_; }
-
-  void record_rings() override { has_rings_ = true; }
 
  private:
   Result<void> answer_challenge(const Challenge& challenge) {
@@ -104,8 +103,7 @@ class InitiatorHandshake final : public Handshake {
     const Proofs proofs = compute_proofs(credential_.key, hello_, challenge.nonce);
     RAMVOL_RETURN_IF_ERROR(verify_proof(challenge.acceptor_proof, proofs.acceptor));
     binding_ = select_proof_binding(hello_, proofs);
-    requests_rings_ = uses_shared_memory();
-    output_.append_bytes(requests_rings_ ? proofs.ring_initiator : proofs.initiator);
+    output_.append_bytes(uses_shared_memory() ? proofs.ring_initiator : proofs.initiator);
     has_sent_proof_ = true;
     return {};
   }
@@ -116,8 +114,6 @@ class InitiatorHandshake final : public Handshake {
   RecordAssembler<Challenge> challenge_;
   std::optional<Key> binding_;
   bool has_sent_proof_ = false;
-  bool has_rings_ = false;
-  bool requests_rings_ = false;
 };
 
 class AcceptorHandshake final : public Handshake {
@@ -131,17 +127,21 @@ class AcceptorHandshake final : public Handshake {
       if (hello == nullptr) {
         return std::nullopt;
       }
+      RAMVOL_RETURN_IF_ERROR(verify_hello(*hello));
+      if (!consume_ticket(*hello, input)) {
+        return std::nullopt;
+      }
       RAMVOL_RETURN_IF_ERROR(answer_hello(*hello));
     }
     const Key* proof = proof_.consume_input(input);
     if (proof == nullptr) {
       return std::nullopt;
     }
-    uses_shared_memory_ = may_request_rings_ && verify_proof(*proof, proofs_.ring_initiator);
+    RAMVOL_RETURN_IF_ERROR(
+        verify_proof(*proof, requests_rings_ ? proofs_.ring_initiator : proofs_.initiator));
+    uses_shared_memory_ = requests_rings_;
     if (uses_shared_memory_) {
       output_.append_bytes(get_record_bytes(std::uint8_t{}));
-    } else {
-      RAMVOL_RETURN_IF_ERROR(verify_proof(*proof, proofs_.initiator));
     }
     return claimed_principal_;
   }
@@ -150,33 +150,50 @@ class AcceptorHandshake final : public Handshake {
   [[nodiscard]] std::optional<Key> get_proof_binding() const override { return binding_; }
 
  private:
-  Result<void> answer_hello(const Hello& hello) {
+  Result<void> refuse_hello(const Hello& hello, HelloVerdict verdict) {
+    output_.append_bytes(get_record_bytes(Challenge{.verdict = verdict}));
+    return tl::unexpected(make_verdict_error(verdict, hello));
+  }
+
+  Result<void> verify_hello(const Hello& hello) {
     RAMVOL_RETURN_IF_ERROR(check_magic(hello.magic));
     const TransportKind kind = policy_.is_unix_socket ? TransportKind::kUnix : TransportKind::kTcp;
-    Challenge challenge{.verdict = check_hello(hello, kind, policy_)};
-    if (challenge.verdict != HelloVerdict::kAccepted) {
-      output_.append_bytes(get_record_bytes(challenge));
-      return tl::unexpected(make_verdict_error(challenge.verdict, hello));
+    const HelloVerdict verdict = check_hello(hello, kind, policy_);
+    return verdict == HelloVerdict::kAccepted ? Result<void>() : refuse_hello(hello, verdict);
+  }
+
+  // Returns whether the ticket is complete.
+  bool consume_ticket(const Hello& hello, Bytes& input) {
+    const std::size_t byte_count = std::min(input.size(), get_ticket_bytes(hello) - ticket_.size());
+    ticket_ += to_string_view(input.first(byte_count));
+    input = input.subspan(byte_count);
+    return ticket_.size() == get_ticket_bytes(hello);
+  }
+
+  Result<void> answer_hello(const Hello& hello) {
+    const std::optional<Credential> credential = derive_claimed_credential(hello, ticket_, policy_);
+    if (!credential) {
+      return refuse_hello(hello, HelloVerdict::kUnknownTicket);
     }
-    const Credential credential = derive_claimed_credential(hello, policy_.secret);
-    challenge.nonce = generate_key();
-    proofs_ = compute_proofs(credential.key, hello, challenge.nonce);
+    Challenge challenge{.nonce = generate_key()};
+    proofs_ = compute_proofs(credential->key, hello, challenge.nonce);
     challenge.acceptor_proof = proofs_.acceptor;
     binding_ = select_proof_binding(hello, proofs_);
     output_.append_bytes(get_record_bytes(challenge));
-    claimed_principal_ = credential.principal;
-    may_request_rings_ = hello.transport_kind == TransportKind::kSharedMemory;
+    claimed_principal_ = credential->principal;
+    requests_rings_ = hello.transport_kind == TransportKind::kSharedMemory;
     return {};
   }
 
   AcceptPolicy policy_;
   ByteQueue& output_;
   RecordAssembler<Hello> hello_;
+  std::string ticket_;
   RecordAssembler<Key> proof_;
   std::optional<Principal> claimed_principal_;
   Proofs proofs_{};
   std::optional<Key> binding_;
-  bool may_request_rings_ = false;
+  bool requests_rings_ = false;
   bool uses_shared_memory_ = false;
 };
 

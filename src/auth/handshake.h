@@ -1,7 +1,7 @@
 // Mutual authentication of one connection, in one round trip before the initiator's first frame.
 // Sans-IO. The plaintext handshake, with HMAC-SHA256 under the initiator's key:
 //
-//   initiator -> acceptor   Hello, with a nonce
+//   initiator -> acceptor   Hello, with a nonce, followed by the ticket of a token
 //   acceptor -> initiator   verdict, nonce, HMAC("acceptor", Hello, nonce)
 //   initiator -> acceptor   HMAC("initiator", Hello, nonce), followed by frames
 //
@@ -9,9 +9,6 @@
 //
 //   initiator -> acceptor   HMAC("initiator of rings", Hello, nonce)
 //   acceptor -> initiator   one byte, with the descriptor of SharedRings unless it has none to give
-//
-// An acceptor of 0.1.0 sends the descriptor with its proof, and gets the first form of the last
-// message through the rings. An initiator of 0.1.0 sends that form, and stays on the socket.
 #pragma once
 
 #include <memory>
@@ -37,8 +34,6 @@ class Handshake {
   // On an initiator, returns whether input may come with the descriptor of the rings. On an
   // acceptor, returns whether its last output should.
   [[nodiscard]] virtual bool uses_shared_memory() const { return false; }
-  // Tells an initiator that the next input came with that descriptor.
-  virtual void record_rings() {}
 };
 
 // `output` must outlive the result.
@@ -49,7 +44,7 @@ std::unique_ptr<Handshake> make_acceptor_handshake(const AcceptPolicy& policy, B
 
 // The cause of every failed proof, with the next step.
 inline constexpr std::string_view kKeyMismatchMessage =
-    "authentication failed: the secret or token does not belong to the node's cluster; check "
-    "secret_file or token";
+    "authentication failed: the secret or token does not belong to the node's cluster, or a "
+    "rotation has replaced it; check secret_file or token";
 
 }  // namespace ramvol::net

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "auth/ticket.h"
 #include "base/error.h"
 
 namespace ramvol::net {
@@ -12,9 +13,12 @@ Hello make_hello(const Principal& principal, TransportKind transport_kind,
                  const Address& node_address) {
   Hello hello{
       .transport_kind = transport_kind, .access = Access::kCluster, .node_address = node_address};
-  if (!principal.has_cluster_secret()) {
+  if (!principal.ticket.empty()) {
+    hello.access = Access::kTicket;
+    hello.subject = principal.ticket.size();
+  } else if (!principal.has_cluster_secret()) {
     hello.access = principal.claims.is_read_only ? Access::kReadOnlyToken : Access::kReadWriteToken;
-    hello.token_volume_id = principal.claims.volume_id;
+    hello.subject = get_value(principal.claims.volume_id);
   }
   arc4random_buf(hello.nonce.data(), hello.nonce.size());
   return hello;
@@ -24,7 +28,8 @@ HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
                          const AcceptPolicy& policy) {
   if (hello.magic != kHandshakeMagic ||
       (hello.version != kHandshakeVersion && hello.version != kNodeProofVersion) ||
-      hello.access < Access::kCluster || hello.access > Access::kReadOnlyToken) {
+      hello.access < Access::kCluster || hello.access > Access::kTicket ||
+      get_ticket_bytes(hello) > kMaxTicketBytes) {
     return HelloVerdict::kUnsupported;
   }
   const bool is_shared_memory = hello.transport_kind == TransportKind::kSharedMemory;
@@ -40,23 +45,34 @@ HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
   return HelloVerdict::kAccepted;
 }
 
-Credential derive_claimed_credential(const Hello& hello, const Key& secret) {
+std::optional<Credential> derive_claimed_credential(const Hello& hello, std::string_view ticket,
+                                                    const AcceptPolicy& policy) {
+  if (hello.access == Access::kTicket) {
+    return policy.token_key ? open_ticket(*policy.token_key, ticket) : std::nullopt;
+  }
+  const bool names_next_secret = hello.access == Access::kCluster && policy.next_secret &&
+                                 KeyId{hello.subject} == compute_key_id(*policy.next_secret);
+  const Key& secret = names_next_secret ? *policy.next_secret : policy.secret;
   Principal principal = Principal::make_node();
   if (hello.access != Access::kCluster) {
-    principal = Principal::make_volume_holder(hello.token_volume_id,
-                                              hello.access == Access::kReadOnlyToken);
-    principal.derive_volume_key = [secret, clone_id = hello.token_volume_id](
-                                      VolumeId layer_id, VolumeAccess /*access*/) {
+    const VolumeId clone_id{hello.subject};
+    principal = Principal::make_volume_holder(clone_id, hello.access == Access::kReadOnlyToken);
+    principal.derive_volume_key = [secret, clone_id](VolumeId layer_id, VolumeAccess /*access*/) {
       return derive_layer_key(secret, clone_id, layer_id);
     };
   }
+  principal.claims.key_id = compute_key_id(secret);
   return derive_credential(secret, principal);
 }
 
 Error make_verdict_error(HelloVerdict verdict, const Hello& hello) {
   std::string cause = fmt::format("the node does not support handshake version={}", hello.version);
-  if (verdict == HelloVerdict::kUnsupported && hello.version == kNodeProofVersion) {
-    cause += "; after a rollback below release 0.3.0, create the token again";
+  if (verdict == HelloVerdict::kUnsupported && hello.access == Access::kTicket) {
+    cause = "the node runs a release before 0.4.0, which does not know this kind of token";
+  } else if (verdict == HelloVerdict::kUnknownTicket) {
+    cause =
+        "the token was changed, belongs to another cluster, or was revoked by `cluster "
+        "rotate-secret --revoke-tokens`";
   } else if (verdict == HelloVerdict::kWrongNode) {
     cause = fmt::format("address={} is not an address of the node; use the one that it advertises",
                         hello.node_address);

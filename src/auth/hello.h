@@ -13,7 +13,14 @@ namespace ramvol::net {
 // With kSharedMemory, the handshake on the Unix socket may pass the descriptor of SharedRings, and
 // everything after that passes through them.
 enum class TransportKind : std::uint8_t { kUnix = 1, kTcp = 2, kTls = 3, kSharedMemory = 4 };
-enum class Access : std::uint8_t { kCluster = 1, kReadWriteToken = 2, kReadOnlyToken = 3 };
+
+// Each value names what Hello::subject holds.
+enum class Access : std::uint8_t {
+  kCluster = 1,         // The KeyId of the secret. Release 0.3.0 sends 0.
+  kReadWriteToken = 2,  // For these two tokens without an id: the VolumeId.
+  kReadOnlyToken = 3,
+  kTicket = 4,  // The length of the ticket, which follows the Hello.
+};
 
 inline constexpr std::array<char, 4> kHandshakeMagic = {'r', 'm', 'v', 'l'};
 inline constexpr std::uint16_t kHandshakeVersion = 1;
@@ -24,7 +31,7 @@ struct Hello {
   std::uint16_t version = kHandshakeVersion;
   TransportKind transport_kind{};
   Access access{};
-  VolumeId token_volume_id{};
+  std::uint64_t subject = 0;
   Address node_address;  // The address that the initiator connected to.
   std::array<std::byte, 30> nonce{};
 };
@@ -32,6 +39,8 @@ struct Hello {
 // What the accepting side knows about one connection before it has read from it.
 struct AcceptPolicy {
   Key secret{};
+  std::optional<Key> next_secret;  // See KeyRing.
+  std::optional<TokenKey> token_key;
   bool is_unix_socket = false;
   bool requires_tls = false;
   Address node_address;   // By which the cluster knows this node.
@@ -45,6 +54,7 @@ enum class HelloVerdict : std::uint32_t {
   kWrongNode = 2,
   kWrongTransport = 3,
   kTlsRequired = 4,
+  kUnknownTicket = 5,
 };
 
 Hello make_hello(const Principal& principal, TransportKind transport_kind,
@@ -54,8 +64,15 @@ Hello make_hello(const Principal& principal, TransportKind transport_kind,
 HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,
                          const AcceptPolicy& policy);
 
-// Returns the credential that the sender of an accepted `hello` must prove.
-Credential derive_claimed_credential(const Hello& hello, const Key& secret);
+// Returns the length of the ticket that follows an accepted `hello`.
+inline std::size_t get_ticket_bytes(const Hello& hello) {
+  return hello.access == Access::kTicket ? hello.subject : 0;
+}
+
+// Returns the credential that the sender of an accepted `hello` must prove, or nothing for a
+// ticket that this cluster has not issued.
+std::optional<Credential> derive_claimed_credential(const Hello& hello, std::string_view ticket,
+                                                    const AcceptPolicy& policy);
 
 // Returns kPermissionDenied with the cause and the next step.
 Error make_verdict_error(HelloVerdict verdict, const Hello& hello);

@@ -1,4 +1,4 @@
-// `ramvol volume create`, `list`, `info`, `delete` and `seal`, and `ramvol token create`.
+// `ramvol volume create`, `list`, `info`, `delete` and `seal`.
 #include <absl/strings/str_join.h>
 #include <fnmatch.h>
 
@@ -32,7 +32,6 @@ struct DeleteOptions {
 struct NamedVolumeOptions {
   std::string volume_name;
   Duration busy_timeout{};
-  bool is_read_only = false;
 };
 
 std::string format_attributes(const control::VolumeSummary& volume) {
@@ -156,19 +155,6 @@ Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options
   return {};
 }
 
-Result<void> run_create_token(CommandContext& context, const NamedVolumeOptions& options) {
-  auto client = ClusterClient::open(context);
-  RAMVOL_RETURN_IF_ERROR(client);
-  const auto route = client->find_route(options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
-  const auto token = client->get_stack().create_token(*route, options.is_read_only);
-  RAMVOL_RETURN_IF_ERROR(token);
-  print_result(context,
-               {{"token", *token}, {"volume", route->name}, {"read_only", options.is_read_only}},
-               *token);
-  return {};
-}
-
 void add_create_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
       "volume create", "Create a volume, and reserve memory for its three replicas", run_create);
@@ -205,13 +191,6 @@ void add_volume_commands(CommandLine& command_line) {
   auto [seal_command, seal_options] =
       add_named_command(command_line, "volume seal", "Make a volume read-only for good", run_seal);
   add_wait_option(seal_command, seal_options.busy_timeout);
-
-  command_line.add_group("token", "Grant access to one volume");
-  auto [token_command, token_options] = add_named_command(
-      command_line, "token create", "Print a token for one volume", run_create_token);
-  token_command.add_flag("--read-only", token_options.is_read_only, "Allow only reads");
-  token_command.footer(
-      "A config file that holds only token = \"TOKEN\" gives access to the volume.");
 }
 
 }  // namespace ramvol

@@ -393,6 +393,9 @@ std::optional<Error> Channel::find_denial() const {
 
 void Channel::tick() {
   const auto self = shared_from_this();
+  if (const Error* error = dispatcher_.get_runtime().find_credential_error()) {
+    return fail_all_calls(*error);
+  }
   const Duration now = dispatcher_.get_running_time();
   if (now < scan_end_time_ ||
       clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {

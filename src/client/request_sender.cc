@@ -28,7 +28,8 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
       payload.emplace_back(data, extent.length);
     }
   }
-  const auto body = {get_record_bytes(request), Bytes(call.trailer)};
+  const auto body = {get_record_bytes(request), Bytes(call.trailer),
+                     get_key_bytes(route_.volume_key)};
   if (get_lane(call) == Lane::kWrite) {
     dispatcher_.get_flow().send_frame(connection_id, FrameType::kClientRequest, body, payload);
     return;

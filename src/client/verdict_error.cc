@@ -48,7 +48,9 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
                         response.replica_id, route.name);
     case Verdict::kDenied:
       return make_error(ErrorCode::kPermissionDenied,
-                        "the token does not allow this operation on volume \"{}\"", route.name);
+                        "the token does not allow this operation on volume \"{}\": it may only "
+                        "read that volume, or only use its content",
+                        route.name);
     default:
       return make_error(ErrorCode::kInvalidArgument,
                         "volume \"{}\" refused a malformed request with verdict={}", route.name,

@@ -9,9 +9,10 @@ namespace ramvol {
 
 void WriteWatcher::watch_writes(const VolumeRoute& route, LogIndex log_index,
                                 std::function<void()> callback) {
-  Watch& watch =
-      watches_.try_emplace(route.volume_id, Watch{route.volume_id, {}, route.leader_hint})
-          .first->second;
+  Watch& watch = watches_
+                     .try_emplace(route.volume_id,
+                                  Watch{route.volume_id, {}, route.leader_hint, route.volume_key})
+                     .first->second;
   if (route.configuration.version >= watch.configuration.version) {
     watch.configuration = route.configuration;
   }
@@ -53,8 +54,9 @@ void WriteWatcher::send_requests(const Watch& watch) {
                                 .argument = watch.log_index,
                                 .replica_id = member.replica_id,
                                 .type = RequestType::kWatch};
-    dispatcher_.get_runtime().send(dispatcher_.get_links().acquire_connection(member),
-                                   FrameType::kClientRequest, {get_record_bytes(request)}, {});
+    dispatcher_.get_runtime().send(
+        dispatcher_.get_links().acquire_connection(member), FrameType::kClientRequest,
+        {get_record_bytes(request), get_key_bytes(watch.volume_key)}, {});
   }
 }
 

@@ -31,6 +31,7 @@ class WriteWatcher {
     VolumeId volume_id{};
     Configuration configuration;
     ReplicaId leader_id = kNoReplica;
+    VolumeKey volume_key;
     RaftTerm leader_term{};
     Time resume_time{};  // The earliest next request.
     TimerId timer_id;

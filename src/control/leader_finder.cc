@@ -249,6 +249,9 @@ bool LeaderFinder::has_failed() const {
   if (!is_searching_) {
     return false;
   }
+  if (runtime_.find_credential_error() != nullptr) {
+    return true;
+  }
   if (!release_check_) {
     return true;
   }
@@ -266,6 +269,9 @@ bool LeaderFinder::has_failed() const {
 }
 
 Error LeaderFinder::describe_failure() const {
+  if (const Error* error = runtime_.find_credential_error()) {
+    return *error;
+  }
   const ProbeCounts counts = count_results();
   if (addresses_.empty()) {
     return {ErrorCode::kInvalidArgument, "the client configuration has no seed address"};

@@ -10,6 +10,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/supported_releases.h"
+#include "controller/access/propagation.h"
 #include "controller/access/request_access.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/volume_lifetime.h"
@@ -32,7 +33,8 @@ bool uses_names(const control::Request& request) {
          request.has_find_cache_key() || request.has_list_caches_after() ||
          request.has_create_tenant() || request.has_update_tenant() ||
          request.has_delete_tenant_id() || request.has_find_tenant_name() ||
-         request.has_list_tenants_after();
+         request.has_list_tenants_after() || request.has_create_token() ||
+         request.has_list_tokens_after() || request.has_rotate_secret();
 }
 
 }  // namespace
@@ -47,7 +49,10 @@ Controller::Parts::Parts(ControllerContext& context, const control::ClusterView&
       reconciler(context, creator, rebuilder),
       upgrader(context, membership),
       refresher(context, membership),
-      summarizer(context, reconciler, rebuilder, upgrader) {
+      summarizer(context, reconciler, rebuilder, upgrader),
+      rotator(context),
+      token_collector(context) {
+  start_access_propagation(context);
   membership.report_observer = std::bind_front(&NameLease::handle_report, &lease);
   membership.registration_observer = [this](Node& node) {
     recovery.handle_registration(node);
@@ -111,6 +116,8 @@ Time Controller::poll() {
     delete_expired_caches(state_);
   }
   state_.get_key_deletions().erase_unwatched_records();
+  parts_->rotator.advance_rotation();
+  parts_->token_collector.collect_if_due();
   pending_answers_.answer_ready_requests();
   for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
     parts_->reconciler.reconcile_dirty_volumes(
@@ -213,6 +220,7 @@ void Controller::dispatch_request(RequestQueue::Entry entry) {
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
+    case control::Request::kCreateToken:
       return queue_request(volume_requests_, std::move(entry));
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:
@@ -220,6 +228,7 @@ void Controller::dispatch_request(RequestQueue::Entry entry) {
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
     case control::Request::kListTenantsAfter:
+    case control::Request::kListTokensAfter:
       return queue_request(listing_requests_, std::move(entry));
     default:
       return start_request(entry.origin, entry.request);
@@ -329,6 +338,11 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
         parts.recovery.describe_recovery(*out.mutable_status());
         parts.lease.describe_lease(*out.mutable_status());
       });
+    case control::Request::kCreateToken:
+    case control::Request::kListTokensAfter:
+    case control::Request::kRevokeTokenId:
+    case control::Request::kRotateSecret:
+      return start_access_request(origin, request);
     case control::Request::kDrainNode:
       return context_.respond_done(origin,
                                    parts.membership.drain_node(request.drain_node().name(),

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "controller/access/secret_rotator.h"
+#include "controller/access/token_catalog.h"
 #include "controller/membership/refresher.h"
 #include "controller/pending_answers.h"
 #include "controller/recovery/name_lease.h"
@@ -64,6 +66,8 @@ class Controller {
     Upgrader upgrader;
     Refresher refresher;
     Summarizer summarizer;
+    SecretRotator rotator;
+    TokenCollector token_collector;
   };
 
   void load_next_records();
@@ -94,6 +98,9 @@ class Controller {
   void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
                                 std::optional<VolumeId> version_id);
   void expedite_change(Volume& volume);
+
+  // In access_requests.cc.
+  void start_access_request(const RequestOrigin& origin, const control::Request& request);
 
   // In tenant_requests.cc.
   void start_tenant_request(const RequestOrigin& origin, const control::Request& request);

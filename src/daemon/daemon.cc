@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "control/limits.h"
+#include "daemon/connection_guard.h"
 #include "node_agent/node_agent.h"
 #include "wire/frame_type.h"
 
@@ -22,13 +23,17 @@ Result<std::unique_ptr<Daemon>> Daemon::open(Runtime& runtime, MutableBytes memo
       NodeAgentOptions{.node = std::move(options.node),
                        .tuning = options.control_tuning,
                        .request_upgrade = std::move(options.request_upgrade)});
-  std::unique_ptr<Daemon> daemon(new Daemon(std::move(*data_plane), std::move(agent)));
-  runtime.set_accept_handler(*daemon);
+  std::unique_ptr<Daemon> daemon(new Daemon(runtime, std::move(*data_plane), std::move(agent)));
+  runtime.set_accept_handler(*daemon->guard_);
   return daemon;
 }
 
-Daemon::Daemon(std::unique_ptr<DataPlane> data_plane, std::unique_ptr<NodeAgent> agent)
-    : data_plane_(std::move(data_plane)), agent_(std::move(agent)) {}
+Daemon::Daemon(Runtime& runtime, std::unique_ptr<DataPlane> data_plane,
+               std::unique_ptr<NodeAgent> agent)
+    : data_plane_(std::move(data_plane)),
+      agent_(std::move(agent)),
+      guard_(std::make_unique<ConnectionGuard>(runtime, agent_->get_access_table(),
+                                               static_cast<ConnectionHandler&>(*this))) {}
 
 Daemon::~Daemon() = default;
 

@@ -15,6 +15,7 @@
 
 namespace ramvol {
 
+class ConnectionGuard;
 class NodeAgent;
 
 struct DaemonOptions {
@@ -39,7 +40,7 @@ class Daemon : private ConnectionHandler {
   DataPlane& get_data_plane() { return *data_plane_; }
 
  private:
-  Daemon(std::unique_ptr<DataPlane> data_plane, std::unique_ptr<NodeAgent> agent);
+  Daemon(Runtime& runtime, std::unique_ptr<DataPlane> data_plane, std::unique_ptr<NodeAgent> agent);
 
   void handle_accept(ConnectionId connection_id, const Principal& principal) override;
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
@@ -47,6 +48,7 @@ class Daemon : private ConnectionHandler {
 
   std::unique_ptr<DataPlane> data_plane_;
   std::unique_ptr<NodeAgent> agent_;
+  std::unique_ptr<ConnectionGuard> guard_;
 };
 
 }  // namespace ramvol

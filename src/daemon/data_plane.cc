@@ -8,6 +8,7 @@
 #include "daemon/frame_router.h"
 #include "daemon/payload_stager.h"
 #include "daemon/replica_set.h"
+#include "segment/access_log.h"
 
 namespace ramvol {
 namespace {
@@ -96,6 +97,19 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     std::ranges::copy(record, segment_->modify(target).begin());
     segment_->modify(segment_->get_header().node_record_bytes) = record.size();
     segment_->commit();
+  }
+
+  Result<void> load_access_log() {
+    return access_log_.load_bytes().map(
+        [this](std::string bytes) { loaded_access_log_ = std::move(bytes); });
+  }
+
+  std::string take_access_log() override { return std::exchange(loaded_access_log_, {}); }
+  bool append_access_log(std::string_view bytes) override {
+    return access_log_.append_bytes(bytes);
+  }
+  bool replace_access_log(std::string_view bytes) override {
+    return access_log_.replace_bytes(bytes);
   }
 
   void store_feature_level(std::uint32_t feature_level) override {
@@ -317,6 +331,8 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   DataPlaneOptions options_;
   std::unique_ptr<Segment> segment_;
   PageAllocator allocator_;
+  AccessLog access_log_{allocator_};
+  std::string loaded_access_log_;
   Listener peer_listener_{*this, Listener::Kind::kPeer};
   Listener copy_listener_{*this, Listener::Kind::kCopy};
   FlowController flow_;
@@ -337,7 +353,10 @@ Result<std::unique_ptr<DataPlane>> DataPlane::open(Runtime& runtime, MutableByte
                                                    DataPlaneOptions options) {
   auto segment = Segment::open(memory, options.incarnation, options.hooks);
   RAMVOL_RETURN_IF_ERROR(segment);
-  return std::make_unique<SegmentDataPlane>(runtime, std::move(*segment), std::move(options));
+  auto data_plane =
+      std::make_unique<SegmentDataPlane>(runtime, std::move(*segment), std::move(options));
+  RAMVOL_RETURN_IF_ERROR(data_plane->load_access_log());
+  return data_plane;
 }
 
 }  // namespace ramvol

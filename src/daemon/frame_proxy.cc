@@ -1,6 +1,7 @@
 #include "daemon/frame_proxy.h"
 
 #include "base/coverage.h"
+#include "wire/frame_type.h"
 
 namespace ramvol {
 namespace {
@@ -17,8 +18,12 @@ FrameProxy::~FrameProxy() {
   }
 }
 
-void FrameProxy::start_forwarding(ConnectionId accepted_id, const Address& node_address) {
+void FrameProxy::start_forwarding(ConnectionId accepted_id, const Address& node_address,
+                                  const std::string& ticket) {
   const ConnectionId outbound_id = runtime_.connect(node_address, *this);
+  if (!ticket.empty()) {
+    runtime_.send(outbound_id, FrameType::kCallerIdentity, {to_bytes(ticket)}, {});
+  }
   partner_ids_[accepted_id] = outbound_id;
   partner_ids_[outbound_id] = accepted_id;
 }

@@ -1,8 +1,9 @@
 // Forwards the frames of accepted connections whose initiators cannot reach another node.
 //
 // Each such connection gets one of its own to that node, and the two close together. So both ends
-// see one ordered stream, as on a direct path. The node sees this daemon's cluster secret, so the
-// caller must authorize each frame of the initiator.
+// see one ordered stream, as on a direct path. The node gets the initiator's ticket, and
+// authorizes it by that. A token of release 0.3.0 has none, and a daemon of that release ignores
+// it, so the caller must also authorize each frame itself.
 #pragma once
 
 #include <functional>
@@ -19,7 +20,8 @@ class FrameProxy final : public ConnectionHandler {
       : runtime_(runtime), handle_abort_(std::move(handle_abort)) {}
   ~FrameProxy() override;
 
-  void start_forwarding(ConnectionId accepted_id, const Address& node_address);
+  void start_forwarding(ConnectionId accepted_id, const Address& node_address,
+                        const std::string& ticket);
   [[nodiscard]] bool is_forwarding(ConnectionId connection_id) const {
     return partner_ids_.contains(connection_id);
   }

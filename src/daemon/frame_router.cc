@@ -1,55 +1,9 @@
 #include "daemon/frame_router.h"
 #include "daemon/unsupported_releases.h"
 
-#include "auth/authorization.h"
+#include "daemon/request_access.h"
 
 namespace ramvol {
-namespace {
-
-// The comparison takes the same time wherever the keys differ.
-bool has_layer_key(const Principal& principal, const ClientRequest& request) {
-  if (!principal.derive_volume_key) {
-    return false;
-  }
-  const LayerKey key = principal.derive_volume_key(request.volume_id, VolumeAccess::kLayerRead);
-  return ((key.high ^ request.attachment_id.high) | (key.low ^ request.attachment_id.low)) == 0;
-}
-
-}  // namespace
-
-bool is_allowed(const Principal& principal, const ClientRequest& request) {
-  if (is_root_volume(request.volume_id)) {
-    return false;
-  }
-  if (principal.has_cluster_secret()) {
-    return true;
-  }
-  if ((request.flags & ClientRequest::kIsLayerRead) != 0 &&
-      (request.type == RequestType::kRead || request.type == RequestType::kProbe)) {
-    return has_layer_key(principal, request);
-  }
-  switch (request.type) {
-    case RequestType::kProbe:
-    case RequestType::kRead:
-    case RequestType::kRenewReader:
-    case RequestType::kWatch:
-    case RequestType::kReportFiles:
-    case RequestType::kPollSession:
-      return is_authorized(principal.claims, Action::kReadContent,
-                           {.volume_id = request.volume_id});
-    case RequestType::kWrite:
-    case RequestType::kGrant:
-    case RequestType::kRenew:
-    case RequestType::kRelease:
-    case RequestType::kAwaitReaders:
-    case RequestType::kListRegisteredStreams:
-    case RequestType::kListHolds:
-      return is_authorized(principal.claims, Action::kWriteContent,
-                           {.volume_id = request.volume_id});
-    default:
-      return false;
-  }
-}
 
 void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& principal) {
   connections_[connection_id] = {principal};
@@ -57,8 +11,8 @@ void FrameRouter::handle_accept(ConnectionId connection_id, const Principal& pri
 
 void FrameRouter::erase_connection(ConnectionId connection_id) {
   const auto entry = connections_.extract(connection_id);
-  const auto senders =
-      entry ? chunk_senders_.find(entry.mapped().principal.claims.volume_id) : chunk_senders_.end();
+  const auto senders = entry ? chunk_senders_.find(get_account_id(entry.mapped().principal.claims))
+                             : chunk_senders_.end();
   if (senders != chunk_senders_.end() && std::erase(senders->second, connection_id) > 0 &&
       senders->second.empty()) {
     chunk_senders_.erase(senders);
@@ -66,16 +20,17 @@ void FrameRouter::erase_connection(ConnectionId connection_id) {
 }
 
 // Chunks stay in memory until their frame arrives, here or behind the proxy. A volume has one
-// writer, so its token needs few such connections, and a read-only one none.
+// writer, so its token needs few such connections, and a read-only one none. A tenant has many
+// writers.
 bool FrameRouter::admit_chunk(ConnectionId connection_id, const Principal& principal) {
-  constexpr std::size_t kMaxSenderCount = 8;
+  const std::size_t max_sender_count = principal.claims.role == Role::kTenant ? 256 : 8;
   ConnectionId closed_id = connection_id;
   if (!principal.claims.is_read_only) {
-    std::vector<ConnectionId>& sender_ids = chunk_senders_[principal.claims.volume_id];
+    std::vector<ConnectionId>& sender_ids = chunk_senders_[get_account_id(principal.claims)];
     if (std::ranges::count(sender_ids, connection_id) == 0) {
       sender_ids.push_back(connection_id);
     }
-    if (sender_ids.size() <= kMaxSenderCount) {
+    if (sender_ids.size() <= max_sender_count) {
       return true;
     }
     closed_id = sender_ids.front();
@@ -99,7 +54,7 @@ void FrameRouter::handle_frame(ConnectionId connection_id, const Frame& frame) {
     return;
   }
   AcceptedConnection& connection = found_connection->second;
-  if (frame.type == FrameType::kPayloadChunk && !connection.principal.has_cluster_secret() &&
+  if (frame.type == FrameType::kPayloadChunk && has_resource_limits(connection.principal.claims) &&
       !admit_chunk(connection_id, connection.principal)) {
     return;
   }
@@ -153,7 +108,7 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
   }
 }
 
-// A token holder reaches only the members of its own volume.
+// The token of a volume reaches only its members, and any other token those of this node's groups.
 void FrameRouter::handle_proxy_request(ConnectionId connection_id, const Principal& principal,
                                        Bytes body) {
   const auto address = consume_record<Address>(body);
@@ -163,9 +118,11 @@ void FrameRouter::handle_proxy_request(ConnectionId connection_id, const Princip
            std::ranges::count(replica->get_raft().get_state().get_configuration().get_members(),
                               *address, &Member::address) > 0;
   };
-  if (address &&
-      (principal.has_cluster_secret() || is_member_address(principal.claims.volume_id))) {
-    proxy_.start_forwarding(connection_id, *address);
+  if (address && (principal.has_cluster_secret() ||
+                  (principal.claims.role == Role::kVolume
+                       ? is_member_address(principal.claims.volume_id)
+                       : std::ranges::any_of(replicas_.list_volumes(), is_member_address)))) {
+    proxy_.start_forwarding(connection_id, *address, principal.ticket);
   }
 }
 
@@ -181,7 +138,7 @@ void FrameRouter::forward_frame(ConnectionId connection_id, const Principal& pri
     is_frame_allowed |= hello && hello->role == Hello::Role::kClient;
   } else if (frame.type == FrameType::kClientRequest) {
     const auto request = consume_record<ClientRequest>(body);
-    if (!request || !is_allowed(principal, *request)) {
+    if (!request || !authorize_request(principal, *request, body)) {
       return handle_client_request(connection_id, principal, frame);  // Denies it.
     }
     is_frame_allowed = true;
@@ -198,19 +155,27 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   if (!request) {
     return;
   }
-  const bool is_request_allowed = is_allowed(principal, *request);
-  Replica* replica = is_request_allowed ? replicas_.activate_replica(request->volume_id) : nullptr;
+  const std::optional<VolumeAccess> access = authorize_request(principal, *request, trailer);
+  Replica* replica = access ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
     replica->handle_request({connection_id, request->tag, request->configuration_version,
                              (request->flags & ClientRequest::kAsksForParameters) != 0,
-                             principal.claims.is_read_only, request->type == RequestType::kWrite},
+                             access == VolumeAccess::kRead, request->type == RequestType::kWrite},
                             *request, trailer, frame.payload);
     return;
   }
-  const ClientResponse response{
-      .tag = request->tag,
-      .replica_id = request->replica_id,
-      .verdict = is_request_allowed ? Verdict::kNoReplica : Verdict::kDenied};
+  if (!access) {
+    audit_log_.record_event(
+        principal.claims,
+        {.action = "use_volume",
+         .tenant_id = principal.claims.tenant_id,
+         .volume_id = request->volume_id,
+         .error = Error{ErrorCode::kPermissionDenied,
+                        fmt::format("the token does not allow request_type={}", request->type)}});
+  }
+  const ClientResponse response{.tag = request->tag,
+                                .replica_id = request->replica_id,
+                                .verdict = access ? Verdict::kNoReplica : Verdict::kDenied};
   context_.raft.runtime.send(connection_id, FrameType::kClientResponse,
                              {get_record_bytes(response)}, {});
 }

@@ -3,15 +3,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "auth/audit_log.h"
+#include "auth/resource_account.h"
 #include "daemon/copy_scheduler.h"
 #include "daemon/frame_proxy.h"
 #include "daemon/replica_set.h"
 #include "link/link_table.h"
 
 namespace ramvol {
-
-// Returns whether the initiator of a connection may make `request`.
-bool is_allowed(const Principal& principal, const ClientRequest& request);
 
 class FrameRouter {
  public:
@@ -53,8 +52,9 @@ class FrameRouter {
   CopyScheduler& copy_scheduler_;
   // A peer's connection leaves this map when the link table adopts it.
   absl::flat_hash_map<ConnectionId, AcceptedConnection> connections_;
-  // The connections of each volume's token that have most recently started to send chunks.
-  absl::flat_hash_map<VolumeId, std::vector<ConnectionId>> chunk_senders_;
+  // The connections of each account that have most recently started to send chunks.
+  absl::flat_hash_map<AccountId, std::vector<ConnectionId>> chunk_senders_;
+  AuditLog audit_log_{context_.raft.runtime};
   FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { erase_connection(id); }};
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "daemon/frame_router.h"
+#include "daemon/request_access.h"
 
 namespace ramvol {
 namespace {
@@ -24,7 +24,8 @@ PayloadStager::~PayloadStager() { context_.raft.runtime.set_payload_observer(nul
 PayloadStager::Target PayloadStager::find_write_target(const PartialFrame& frame) const {
   Bytes body = frame.body;
   const auto request = consume_record<ClientRequest>(body);
-  if (!request || request->type != RequestType::kWrite || !is_allowed(frame.principal, *request)) {
+  if (!request || request->type != RequestType::kWrite ||
+      !authorize_request(frame.principal, *request, body)) {
     return {};
   }
   Replica* replica = replicas_.find_replica(request->volume_id);

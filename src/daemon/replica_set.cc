@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "control/control.pb.h"
+#include "segment/access_log.h"
 
 namespace ramvol {
 namespace {
@@ -120,7 +121,8 @@ std::vector<VolumeId> ReplicaSet::list_volumes() const {
 
 SegmentUsage ReplicaSet::get_segment_usage() const {
   const Segment& segment = context_.allocator.get_segment();
-  std::uint64_t used_pages = context_.allocator.get_allocated_count();
+  std::uint64_t used_pages =
+      context_.allocator.get_allocated_count() - get_access_page_count(segment);
   for (const SlotIndex slot_index : root_slot_indexes_) {
     used_pages -= slot_table_.get_slots()[slot_index].page_count;
   }
@@ -130,7 +132,7 @@ SegmentUsage ReplicaSet::get_segment_usage() const {
           .reserved_bytes = reserved_bytes_,
           .used_bytes = used_pages * kPageSize,
           .replica_count = slot_indexes_.size(),
-          .max_replica_count = kMaxReplicaSlots,
+          .max_replica_count = kAccessLogSlotIndex,
           .generation = segment.get_header().generation,
           .feature_level = static_cast<std::uint32_t>(segment.get_header().layout_version),
           .has_run_older_daemon =
@@ -339,7 +341,7 @@ bool ReplicaSet::reclaim_pages() {
 
 Result<void> ReplicaSet::check_page_accounting() const {
   RAMVOL_RETURN_IF_ERROR(context_.allocator.check_free_pages());
-  std::uint64_t owned_count = 0;
+  std::uint64_t owned_count = get_access_page_count(context_.allocator.get_segment());
   for (std::size_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
     owned_count += slot_table_.get_slots()[slot_index].page_count;
     if (const auto& replica = slots_[slot_index].replica) {

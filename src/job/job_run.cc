@@ -110,7 +110,9 @@ class JobRun {
     is_started_ = true;
     process_.start_command();
 
-    volumes.serve_until([&] { return status_.exit_code || volumes.find_unmounted_request(); });
+    volumes.serve_until([&] {
+      return status_.exit_code || volumes.find_unmounted_request() || loop.find_credential_error();
+    });
     if (status_.exit_code) {
       completion_.record_command_exit(*status_.exit_code);
       shut_down_job(process_, volumes, completion_);
@@ -118,7 +120,10 @@ class JobRun {
       process_.kill_descendants();
       volumes.serve_until([this] { return status_.has_ended; });
     }
-    const Result<void> result = combine_results(check_mounts(volumes), check_supervisor());
+    Result<void> result = combine_results(check_mounts(volumes), check_supervisor());
+    if (const Error* error = loop.find_credential_error()) {
+      result = combine_results(tl::unexpected(*error), result);
+    }
     if (!status_.may_have_descendants) {
       return result;
     }

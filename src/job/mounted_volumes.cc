@@ -55,8 +55,7 @@ void MountedVolumes::handle_pending_signals() {
 
 void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) {
   const MountRequest& request = volume.request;
-  const ClientConfig& config = stack_->get_config();
-  if (!request.creation || !config.token.empty()) {
+  if (!request.creation || stack_->has_volume_token()) {
     stack_->find_route(request.volume_name, std::move(callback));
     return;
   }
@@ -207,9 +206,10 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
                                          const std::function<bool()>& is_cancelled) {
-  if (!stack_->get_config().token.empty()) {
+  if (stack_->has_volume_token()) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "--cache needs the cluster secret, but the configuration has a token");
+                      "--cache needs the token of a tenant or the cluster secret, but the "
+                      "configuration has the token of one volume");
   }
   JobCache cache(*request.cache);
   while (true) {

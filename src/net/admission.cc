@@ -10,15 +10,21 @@ void Admission::start_handshake(ConnectionId connection_id, Time now) {
 }
 
 // Readers must not keep out a writer, nor tokens the node's peers.
-Result<void> Admission::check_token_limits(const TokenKey& token) const {
-  const auto [volume_id, is_read_only] = token;
-  const auto counts = token_counts_.find(token);
-  if (counts != token_counts_.end() &&
-      counts->second.connection_count >= options_.max_connections_per_volume) {
+Result<void> Admission::check_token_limits(const Claims& claims) const {
+  const bool is_read_only = claims.is_read_only;
+  const auto counts = token_counts_.find({get_account_id(claims), is_read_only});
+  const std::size_t connection_count =
+      counts != token_counts_.end() ? counts->second.connection_count : 0;
+  if (claims.role == Role::kVolume && connection_count >= options_.max_connections_per_volume) {
     return make_error(ErrorCode::kBusy,
                       "the {} tokens of volume_id={} have reached max_connections_per_volume={}",
-                      is_read_only ? "read-only" : "read-write", volume_id,
+                      is_read_only ? "read-only" : "read-write", claims.volume_id,
                       options_.max_connections_per_volume);
+  }
+  if (claims.role == Role::kTenant && connection_count >= options_.max_accepted_connections / 2) {
+    return make_error(ErrorCode::kBusy,
+                      "the tokens of tenant_id={} have half of max_accepted_connections={}",
+                      claims.tenant_id, options_.max_accepted_connections);
   }
   if (token_connection_count_ >= options_.max_accepted_connections * 7 / 8 ||
       (is_read_only && read_only_connection_count_ >= options_.max_accepted_connections * 3 / 4)) {
@@ -31,25 +37,28 @@ Result<void> Admission::check_token_limits(const TokenKey& token) const {
 
 Result<void> Admission::finish_handshake(ConnectionId connection_id, const Principal& principal) {
   handshake_deadlines_.erase(connection_id);
-  std::optional<TokenKey> token;
-  if (!principal.has_cluster_secret()) {
-    token = {principal.claims.volume_id, principal.claims.is_read_only};
-    RAMVOL_RETURN_IF_ERROR(check_token_limits(*token));
-    ++token_counts_[*token].connection_count;
+  const Claims& claims = principal.claims;
+  std::optional<Account> account;
+  if (has_resource_limits(claims)) {
+    RAMVOL_RETURN_IF_ERROR(check_token_limits(claims));
+    account = {get_account_id(claims), claims.is_read_only};
+    ++token_counts_[*account].connection_count;
     ++token_connection_count_;
-    read_only_connection_count_ += principal.claims.is_read_only ? 1 : 0;
+    read_only_connection_count_ += claims.is_read_only ? 1 : 0;
   }
-  connections_[connection_id] = {token};
+  connections_[connection_id] = {account, claims.role == Role::kTenant
+                                              ? options_.max_rings_per_tenant
+                                              : options_.max_rings_per_volume};
   return {};
 }
 
 bool Admission::admit_rings(ConnectionId connection_id) {
   AdmittedConnection& connection = connections_.at(connection_id);
-  if (!connection.token) {
+  if (!connection.account) {
     return true;
   }
-  std::size_t& ring_count = token_counts_[*connection.token].ring_count;
-  connection.has_rings = ring_count < options_.max_rings_per_volume;
+  std::size_t& ring_count = token_counts_[*connection.account].ring_count;
+  connection.has_rings = ring_count < connection.max_ring_count;
   ring_count += connection.has_rings ? 1 : 0;
   return connection.has_rings;
 }
@@ -57,10 +66,10 @@ bool Admission::admit_rings(ConnectionId connection_id) {
 void Admission::remove_connection(ConnectionId connection_id) {
   handshake_deadlines_.erase(connection_id);
   const auto node = connections_.extract(connection_id);
-  if (node.empty() || !node.mapped().token) {
+  if (node.empty() || !node.mapped().account) {
     return;
   }
-  const auto counts = token_counts_.find(*node.mapped().token);
+  const auto counts = token_counts_.find(*node.mapped().account);
   --token_connection_count_;
   read_only_connection_count_ -= counts->first.second ? 1 : 0;
   counts->second.ring_count -= node.mapped().has_rings ? 1 : 0;

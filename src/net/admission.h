@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "auth/resource_account.h"
 #include "net/transport_options.h"
 
 namespace ramvol::net {
@@ -37,23 +38,24 @@ class Admission {
   std::optional<ConnectionId> take_expired_handshake();
 
  private:
-  using TokenKey = std::pair<VolumeId, bool>;  // With is_read_only.
+  using Account = std::pair<AccountId, bool>;  // With is_read_only.
   struct TokenCounts {
     std::size_t connection_count = 0;
     std::size_t ring_count = 0;
   };
   struct AdmittedConnection {
-    std::optional<TokenKey> token;
+    std::optional<Account> account;
+    std::size_t max_ring_count = 0;
     bool has_rings = false;
   };
 
-  [[nodiscard]] Result<void> check_token_limits(const TokenKey& token) const;
+  [[nodiscard]] Result<void> check_token_limits(const Claims& claims) const;
 
   const TransportOptions& options_;
   RunningClock clock_{2 * kClockInterval};
   std::map<ConnectionId, Duration> handshake_deadlines_;  // Ids increase with the accept time.
   absl::flat_hash_map<ConnectionId, AdmittedConnection> connections_;
-  absl::flat_hash_map<TokenKey, TokenCounts> token_counts_;  // Has no zero connection_count.
+  absl::flat_hash_map<Account, TokenCounts> token_counts_;  // Has no zero connection_count.
   std::size_t token_connection_count_ = 0;
   std::size_t read_only_connection_count_ = 0;
 };

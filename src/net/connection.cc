@@ -7,6 +7,7 @@
 #include <climits>
 #include <system_error>
 
+#include "auth/credential_frames.h"
 #include "net/socket.h"
 #include "wire/frame_type.h"
 
@@ -43,6 +44,15 @@ std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
 }
 
 }  // namespace
+
+bool Connection::start_outbound() {
+  outbound_key_ = context_.credential.get_credential().key;
+  const Result<void>& result = protocol_.get_start_result();
+  if (!result) {
+    fail_with_error(result.error());
+  }
+  return result.has_value();
+}
 
 void Connection::start_io(FileDescriptor socket, Epoll& epoll) {
   if (socket_.is_valid()) {
@@ -172,7 +182,6 @@ ssize_t Connection::read_socket(MutableBytes space) {
 void Connection::accept_rings(const FileDescriptor& memory) {
   if (auto rings = SharedRings::map_memory(memory, SharedRings::Side::kInitiator, socket_.get())) {
     rings_ = std::move(*rings);
-    protocol_.record_rings();
   } else {
     fail_with_error(rings.error());
   }
@@ -234,6 +243,17 @@ void Connection::advance_handshake(Bytes& input) {
   }
 }
 
+void Connection::handle_denial(Bytes body) {
+  const WallTime now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const CloseReason reason =
+      context_.credential.handle_denial(outbound_key_.value_or(Key{}), body, now);
+  if (reason == CloseReason::kUnauthenticated && context_.credential.find_error() == nullptr) {
+    context_.report_warning(fmt::format("connection with peer={}: {}", peer_name_,
+                                        to_string_view(body.subspan(sizeof(Denial)))));
+  }
+  close_socket(reason);
+}
+
 void Connection::dispatch_frames() {
   while (!close_reason_) {
     const Result<std::optional<Frame>> frame = decoder_.decode_frame();
@@ -243,6 +263,13 @@ void Connection::dispatch_frames() {
                context_.control_epoll == nullptr) {
       fail_with_error(
           {ErrorCode::kBusy, fmt::format("refused: {}", to_string_view((*frame)->body))});
+    } else if (*frame && (*frame)->type == FrameType::kCredentialDenial &&
+               context_.control_epoll == nullptr) {
+      handle_denial((*frame)->body);
+    } else if (*frame && (*frame)->type == FrameType::kInterimCredential) {
+      if (context_.control_epoll == nullptr) {  // A daemon has the key ring instead.
+        context_.credential.store_interim_credential((*frame)->body);
+      }
     } else if (*frame) {
       Epoll& epoll = (*frame)->type == FrameType::kControl && context_.control_epoll != nullptr
                          ? *context_.control_epoll
@@ -410,8 +437,12 @@ void Connection::close_socket(CloseReason reason) {
 
 void Connection::fail_with_error(const Error& error) {
   context_.report_warning(fmt::format("connection with peer={}: {}", peer_name_, error.message));
-  close_socket(error.code == ErrorCode::kPermissionDenied ? CloseReason::kUnauthenticated
-                                                          : CloseReason::kBroken);
+  if (error.code != ErrorCode::kPermissionDenied) {
+    close_socket(CloseReason::kBroken);
+  } else {
+    close_socket(outbound_key_ ? context_.credential.handle_failed_handshake(*outbound_key_)
+                               : CloseReason::kUnauthenticated);
+  }
 }
 
 void Connection::fail_with_errno(int errno_value) {

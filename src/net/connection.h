@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "auth/client_credential.h"
 #include "base/file_descriptor.h"
 #include "base/listener.h"
 #include "net/connection_protocol.h"
@@ -25,6 +26,7 @@ struct ConnectionContext {
   // Called when an accepted connection is authenticated. Sets its handler or fails it.
   std::function<void(Connection&)> admit_connection;
   std::function<void(const std::string&)> report_warning;
+  ClientCredential credential;  // Of the outbound connections.
   PayloadObserver* payload_observer = nullptr;
   Epoll* control_epoll = nullptr;  // If set, it watches the connections that carry kControl frames.
 
@@ -51,6 +53,10 @@ class Connection {
   // Takes a socket that is connected or connecting. `epoll` watches it until the first frame of a
   // type other than kControl arrives, and context.epoll from then on.
   void start_io(FileDescriptor socket, Epoll& epoll);
+  // Call it with an outbound connection. Returns false, and closes the connection, if it could not
+  // start its handshake with the current credential.
+  bool start_outbound();
+  [[nodiscard]] bool is_outbound() const { return outbound_key_.has_value(); }
   // Call it before start_io() with an accepted Unix socket.
   void refuse_descriptors() { refuses_descriptors_ = true; }
 
@@ -72,6 +78,7 @@ class Connection {
   [[nodiscard]] const std::optional<Principal>& get_principal() const {
     return protocol_.get_principal();
   }
+  void replace_principal(const Principal& principal) { protocol_.replace_principal(principal); }
   [[nodiscard]] ConnectionHandler* get_handler() const { return handler_; }
   void set_handler(ConnectionHandler* handler) { handler_ = handler; }
   [[nodiscard]] const std::optional<CloseReason>& get_close_reason() const { return close_reason_; }
@@ -124,6 +131,7 @@ class Connection {
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);
   void dispatch_frames();
+  void handle_denial(Bytes body);
   bool report_payload_prefix(const Frame& frame, std::size_t payload_bytes);
 
   void schedule_flush();
@@ -135,6 +143,7 @@ class Connection {
   ConnectionContext& context_;
   ConnectionId id_;
   std::string peer_name_;
+  std::optional<Key> outbound_key_;  // Of the credential with which this process has connected.
   FileDescriptor socket_;
   Epoll* epoll_ = nullptr;              // Watches socket_.
   std::shared_ptr<SharedRings> rings_;  // If set, the socket carries only signals.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/error.h"
 
 namespace ramvol::net {
@@ -13,14 +12,17 @@ ConnectionProtocol::ConnectionProtocol(BufferPool& pool, Hello hello, const Cred
     hello.version = kNodeProofVersion;
     expected_proof_ = std::make_unique<ExpectedProof>(ExpectedProof{*credential.node_key_digest});
   }
+  if (credential.principal.has_cluster_secret()) {
+    hello.subject = get_value(compute_key_id(credential.key));
+  }
   if (hello.transport_kind == TransportKind::kTls) {
-    tls_session_ = std::make_unique<TlsSession>(hello, credential, output_);
+    start_result_ = TlsSession::check_availability().map(
+        [&] { tls_session_ = std::make_unique<TlsSession>(hello, credential, output_); });
   } else {
     plaintext_handshake_ = make_initiator_handshake(hello, credential, output_);
   }
   Bytes no_input;
-  const Result<void> result = advance_handshake(no_input);
-  RAMVOL_CHECK(result, "cannot start a handshake: {}", result.error().message);
+  start_result_ = start_result_.and_then([&] { return advance_handshake(no_input); });
 }
 
 ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const AcceptPolicy& policy)
@@ -32,6 +34,7 @@ Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
       return {};
     }
     if (input.front() == kTlsHandshakeRecordType && !accept_policy_->is_unix_socket) {
+      RAMVOL_RETURN_IF_ERROR(TlsSession::check_availability());
       tls_session_ = std::make_unique<TlsSession>(*accept_policy_, output_);
     } else {
       plaintext_handshake_ = make_acceptor_handshake(*accept_policy_, output_);
@@ -66,7 +69,9 @@ Result<void> ConnectionProtocol::start_node_proof(const Key& binding) {
     expected_proof_->binding = binding;
     return {};
   }
-  const NodeProof proof = create_node_proof(accept_policy_->secret, binding);
+  const NodeProof proof = create_node_proof(
+      principal_->ticket.empty() ? accept_policy_->secret : accept_policy_->token_key->key,
+      binding);
   const iovec part = to_iovec(get_record_bytes(proof));
   return encode_output({&part, 1}).map([](std::size_t) {});
 }

@@ -19,8 +19,12 @@ class ConnectionProtocol {
   ConnectionProtocol(BufferPool& pool, Hello hello, const Credential& credential);
   ConnectionProtocol(BufferPool& pool, const AcceptPolicy& policy);
 
+  // If an initiator could not start its handshake, the connection must close without any I/O.
+  [[nodiscard]] const Result<void>& get_start_result() const { return start_result_; }
+
   // The initiator's principal, once the peer is authenticated.
   [[nodiscard]] const std::optional<Principal>& get_principal() const { return principal_; }
+  void replace_principal(const Principal& principal) { principal_ = principal; }
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
   [[nodiscard]] bool is_transparent() const {
     return principal_ && !tls_session_ && !expected_proof_;
@@ -30,7 +34,6 @@ class ConnectionProtocol {
   [[nodiscard]] bool uses_shared_memory() const {
     return plaintext_handshake_ ? plaintext_handshake_->uses_shared_memory() : uses_shared_memory_;
   }
-  void record_rings() { plaintext_handshake_->record_rings(); }
 
   // Consumes the handshake bytes at the front of `input`. Only while get_principal() is empty.
   Result<void> advance_handshake(Bytes& input);
@@ -68,6 +71,7 @@ class ConnectionProtocol {
   std::unique_ptr<ExpectedProof> expected_proof_;
   std::unique_ptr<Handshake> plaintext_handshake_;
   std::unique_ptr<TlsSession> tls_session_;
+  Result<void> start_result_;
   std::size_t handshake_bytes_ = 0;
   std::optional<Principal> principal_;
   bool uses_shared_memory_ = false;

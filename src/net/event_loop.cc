@@ -178,6 +178,19 @@ Time EventLoop::get_backlog_deadline() { return transport_->get_backlog_deadline
 
 bool EventLoop::has_handshake_backlog() { return transport_->has_handshake_backlog(); }
 
+void EventLoop::set_key_ring(const KeyRing& key_ring) { transport_->set_key_ring(key_ring); }
+
+std::vector<ConnectionId> EventLoop::find_accepted_connections(
+    const std::function<bool(ConnectionId, const Principal&)>& predicate) {
+  return transport_->find_accepted_connections(predicate);
+}
+
+void EventLoop::replace_principal(ConnectionId connection_id, const Principal& principal) {
+  transport_->replace_principal(connection_id, principal);
+}
+
+const Error* EventLoop::find_credential_error() { return transport_->find_credential_error(); }
+
 void EventLoop::set_payload_observer(PayloadObserver* observer) {
   transport_->set_payload_observer(observer);
 }

@@ -81,6 +81,11 @@ class EventLoop final : public Runtime {
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override;
   bool has_handshake_backlog() override;
+  void set_key_ring(const KeyRing& key_ring) override;
+  std::vector<ConnectionId> find_accepted_connections(
+      const std::function<bool(ConnectionId, const Principal&)>& predicate) override;
+  void replace_principal(ConnectionId connection_id, const Principal& principal) override;
+  const Error* find_credential_error() override;
   void set_payload_observer(PayloadObserver* observer) override;
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,

@@ -5,9 +5,9 @@
 
 namespace ramvol::net {
 
-void OutputBudget::record_queue(ConnectionId connection_id, VolumeId volume_id,
+void OutputBudget::record_queue(ConnectionId connection_id, AccountId account_id,
                                 std::size_t queued_bytes) {
-  const Queue previous = std::exchange(queues_[connection_id], {volume_id, queued_bytes});
+  const Queue previous = std::exchange(queues_[connection_id], {account_id, queued_bytes});
   total_bytes_ = total_bytes_ - previous.queued_bytes + queued_bytes;
 }
 
@@ -27,12 +27,12 @@ std::optional<ConnectionId> OutputBudget::find_excess_connection() {
   if (total_bytes_ <= max_bytes_) {
     return std::nullopt;
   }
-  absl::flat_hash_map<VolumeId, std::size_t> volume_bytes;
+  absl::flat_hash_map<AccountId, std::size_t> account_bytes;
   for (const auto& [connection_id, queue] : queues_) {
-    volume_bytes[queue.volume_id] += queue.queued_bytes;
+    account_bytes[queue.account_id] += queue.queued_bytes;
   }
   const auto get_rank = [&](const auto& entry) {
-    return std::pair(volume_bytes[entry.second.volume_id], entry.second.queued_bytes);
+    return std::pair(account_bytes[entry.second.account_id], entry.second.queued_bytes);
   };
   return std::ranges::max_element(queues_, {}, get_rank)->first;
 }

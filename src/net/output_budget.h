@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 
+#include "auth/resource_account.h"
 #include "base/runtime.h"
 
 namespace ramvol::net {
@@ -23,15 +24,15 @@ class OutputBudget {
       : max_bytes_(max_bytes), read_queued_bytes_(std::move(read_queued_bytes)) {}
 
   // Call it whenever a queue has grown.
-  void record_queue(ConnectionId connection_id, VolumeId volume_id, std::size_t queued_bytes);
+  void record_queue(ConnectionId connection_id, AccountId account_id, std::size_t queued_bytes);
 
   // If the queues exceed max_bytes, returns the connection to close: that with the longest queue,
-  // of the volume with the largest sum.
+  // of the account with the largest sum.
   std::optional<ConnectionId> find_excess_connection();
 
  private:
   struct Queue {
-    VolumeId volume_id{};
+    AccountId account_id{};
     std::size_t queued_bytes = 0;
   };
 

@@ -20,11 +20,18 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "the peer ended the session";
 }
 
+tl::unexpected<Error> make_unavailable_error(const std::string& cause) {
+  return make_error(ErrorCode::kSystem,
+                    "this OpenSSL cannot use TLS 1.3 with X25519 and TLS_AES_128_GCM_SHA256 ({}); "
+                    "check its providers in openssl.cnf",
+                    cause);
+}
+
 }  // namespace
 
 struct TlsSession::Callbacks {
   struct SharedState {
-    SSL_CTX* context;
+    Result<SSL_CTX*> context;
     BIO_METHOD* bio_method;
   };
 
@@ -34,13 +41,15 @@ struct TlsSession::Callbacks {
     return state;
   }
 
-  static SSL_CTX* create_context() {
+  // The configuration of OpenSSL may exclude an algorithm, as its FIPS mode does with X25519.
+  static Result<SSL_CTX*> create_context() {
     SSL_CTX* context = SSL_CTX_new(TLS_method());
-    RAMVOL_CHECK(context != nullptr &&
-                     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-                     SSL_CTX_set1_groups_list(context, "X25519") == 1,
-                 "cannot configure TLS: {}", take_openssl_error());
+    if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+        SSL_CTX_set1_groups_list(context, "X25519") != 1) {
+      SSL_CTX_free(context);
+      return make_unavailable_error(take_openssl_error());
+    }
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
@@ -98,8 +107,8 @@ struct TlsSession::Callbacks {
   static int offer_psk(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
                        std::size_t* identity_bytes, SSL_SESSION** psk) {
     const auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-    *identity = reinterpret_cast<const unsigned char*>(&session.hello_);
-    *identity_bytes = sizeof(Hello);
+    *identity = reinterpret_cast<const unsigned char*>(session.psk_identity_.data());
+    *identity_bytes = session.psk_identity_.size();
     *psk = create_psk(session);
     return 1;
   }
@@ -109,22 +118,34 @@ struct TlsSession::Callbacks {
   static int find_psk(SSL* ssl, const unsigned char* identity, std::size_t identity_bytes,
                       SSL_SESSION** psk) {
     auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-    if (identity_bytes != sizeof(Hello)) {
+    Bytes ticket = std::as_bytes(std::span(identity, identity_bytes));
+    const auto hello = consume_record<Hello>(ticket);
+    if (!hello) {
       return 0;
     }
-    std::memcpy(static_cast<void*>(&session.hello_), identity, sizeof(Hello));
-    session.verdict_ = check_hello(session.hello_, TransportKind::kTls, *session.policy_);
-    if (session.verdict_ != HelloVerdict::kAccepted) {
+    session.hello_ = *hello;
+    session.verdict_ = check_hello(*hello, TransportKind::kTls, *session.policy_);
+    if (session.verdict_ != HelloVerdict::kAccepted || ticket.size() != get_ticket_bytes(*hello)) {
       return 0;
     }
-    session.credential_ = derive_claimed_credential(session.hello_, session.policy_->secret);
+    std::optional<Credential> credential =
+        derive_claimed_credential(*hello, to_string_view(ticket), *session.policy_);
+    if (!credential) {
+      session.verdict_ = HelloVerdict::kUnknownTicket;
+      return 0;
+    }
+    session.credential_ = std::move(*credential);
     *psk = create_psk(session);
     return 1;
   }
 };
 
+Result<void> TlsSession::check_availability() {
+  return Callbacks::get_shared_state().context.map([](SSL_CTX* /*context*/) {});
+}
+
 TlsSession::TlsSession(ByteQueue& output)
-    : output_(output), ssl_(SSL_new(Callbacks::get_shared_state().context)) {
+    : output_(output), ssl_(SSL_new(Callbacks::get_shared_state().context.value())) {
   BIO* bio = BIO_new(Callbacks::get_shared_state().bio_method);
   RAMVOL_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -137,6 +158,8 @@ TlsSession::TlsSession(const Hello& hello, const Credential& credential, ByteQue
     : TlsSession(output) {
   hello_ = hello;
   credential_ = credential;
+  psk_identity_ =
+      std::string(to_string_view(get_record_bytes(hello))) + credential.principal.ticket;
   SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);  // No root is trusted, so any certificate fails.
   SSL_set_connect_state(ssl_);
 }
@@ -150,6 +173,7 @@ TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
   ERR_clear_error();
+  const bool has_input = !input.empty();
   input_ = &input;
   const int status = SSL_do_handshake(ssl_);
   input_ = nullptr;
@@ -160,6 +184,9 @@ Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
     return std::nullopt;
   }
   const std::string cause = take_openssl_error();
+  if (!policy_ && !has_input) {
+    return make_unavailable_error(cause);
+  }
   if (verdict_ != HelloVerdict::kAccepted) {
     return tl::unexpected(make_verdict_error(verdict_, hello_));
   }

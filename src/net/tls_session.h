@@ -1,6 +1,6 @@
 // TLS 1.3 with an external pre-shared key and X25519, without certificates. The PSK identity is a
-// Hello and the PSK is its HMAC under the initiator's key, so the TLS handshake replaces the
-// plaintext one. Sans-IO.
+// Hello with its ticket, and the PSK is the Hello's HMAC under the initiator's key, so the TLS
+// handshake replaces the plaintext one. Sans-IO.
 #pragma once
 
 #include <openssl/types.h>
@@ -25,6 +25,9 @@ class TlsSession final : public Handshake {
     std::array<std::byte, 16 * kKiB> data;
     std::size_t size = 0;
   };
+
+  // Must have succeeded before a session is constructed. Its first call takes milliseconds.
+  static Result<void> check_availability();
 
   // Records are appended to `output`, which must outlive the session.
   TlsSession(const Hello& hello, const Credential& credential, ByteQueue& output);
@@ -56,6 +59,7 @@ class TlsSession final : public Handshake {
   SSL* ssl_;
   std::size_t key_record_count_ = 0;  // Written under the current key.
   Hello hello_;
+  std::string psk_identity_;  // Only on the initiator.
   Credential credential_;
   std::optional<AcceptPolicy> policy_;  // Empty on the initiator.
   HelloVerdict verdict_ = HelloVerdict::kAccepted;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "auth/resource_account.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "net/boot_clock.h"
@@ -33,7 +34,8 @@ Transport::Transport(TransportOptions options, Epoll& epoll)
       context_{.epoll = epoll,
                .options = options_,
                .admit_connection = [this](Connection& connection) { admit_connection(connection); },
-               .report_warning = [this](const std::string& message) { report_warning(message); }},
+               .report_warning = [this](const std::string& message) { report_warning(message); },
+               .credential = ClientCredential(options_.credential, options_.credential_sources)},
       encoder_(context_.pool),
       admission_(options_),
       output_budget_(options_.max_token_queued_bytes,
@@ -68,6 +70,40 @@ bool Transport::requires_tls(bool is_peer_local) const {
          (options_.tls_policy == TlsPolicy::kBetweenHosts && !is_peer_local);
 }
 
+void Transport::set_key_ring(const KeyRing& key_ring) {
+  key_ring_ = key_ring;
+  const Key secret = (key_ring.uses_next_secret ? key_ring.next_secret : key_ring.secret)
+                         .value_or(options_.credential.key);
+  if (secret == context_.credential.get_credential().key) {
+    return;
+  }
+  context_.credential = ClientCredential({.key = secret});
+  for (const auto& [connection_id, connection] : connections_) {
+    if (connection->is_outbound()) {
+      connection->close_socket(CloseReason::kBroken);
+    }
+  }
+}
+
+std::vector<ConnectionId> Transport::find_accepted_connections(
+    const std::function<bool(ConnectionId, const Principal&)>& predicate) {
+  std::vector<ConnectionId> connection_ids;
+  for (const auto& [connection_id, connection] : connections_) {
+    const std::optional<Principal>& principal = connection->get_principal();
+    if (!connection->is_outbound() && !connection->get_close_reason() && principal &&
+        predicate(connection_id, *principal)) {
+      connection_ids.push_back(connection_id);
+    }
+  }
+  return connection_ids;
+}
+
+void Transport::replace_principal(ConnectionId connection_id, const Principal& principal) {
+  if (Connection* connection = find_open_connection(connection_id)) {
+    connection->replace_principal(principal);
+  }
+}
+
 ConnectionId Transport::connect(const Address& address, ConnectionHandler& handler) {
   tl::expected<FileDescriptor, int> socket = tl::unexpected(0);
   TransportKind kind =
@@ -80,10 +116,13 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
     kind = requires_tls(is_peer_local) ? TransportKind::kTls : TransportKind::kTcp;
     socket = connect_socket(to_tcp_socket_address(address), is_peer_local);
   }
-  Connection& connection =
-      add_connection(format_address(address),
-                     make_hello(options_.credential.principal, kind, address), options_.credential);
+  const Credential& credential = context_.credential.get_credential();
+  Connection& connection = add_connection(
+      format_address(address), make_hello(credential.principal, kind, address), credential);
   connection.set_handler(&handler);
+  if (!connection.start_outbound()) {
+    return connection.get_id();
+  }
   if (socket) {
     connection.start_io(std::move(*socket), context_.epoll);
   } else {
@@ -122,10 +161,10 @@ void Transport::send(ConnectionId connection_id, FrameType type, std::initialize
 void Transport::limit_token_output(const Connection& connection) {
   const std::optional<Principal>& principal = connection.get_principal();
   if (connection.get_queued_bytes() < OutputBudget::kMinRecordedBytes || listeners_.empty() ||
-      !principal || principal->has_cluster_secret()) {
+      !principal || !has_resource_limits(principal->claims)) {
     return;
   }
-  output_budget_.record_queue(connection.get_id(), principal->claims.volume_id,
+  output_budget_.record_queue(connection.get_id(), get_account_id(principal->claims),
                               connection.get_queued_bytes());
   while (const std::optional<ConnectionId> excess_id = output_budget_.find_excess_connection()) {
     find_open_connection(*excess_id)
@@ -141,10 +180,10 @@ void Transport::limit_token_output(const Connection& connection) {
 void Transport::limit_token_input(const Connection& connection) {
   const std::optional<Principal>& principal = connection.get_principal();
   if (!connection.holds_input_buffer() || listeners_.empty() || !principal ||
-      principal->has_cluster_secret()) {
+      !has_resource_limits(principal->claims)) {
     return;
   }
-  input_budget_.record_queue(connection.get_id(), principal->claims.volume_id,
+  input_budget_.record_queue(connection.get_id(), get_account_id(principal->claims),
                              BufferPool::kBufferBytes);
   while (const std::optional<ConnectionId> excess_id = input_budget_.find_excess_connection()) {
     find_open_connection(*excess_id)
@@ -292,7 +331,9 @@ void Transport::accept_connections(const Listener& listener) {
 
 void Transport::start_accepted_connection(FileDescriptor socket, const SocketAddress& peer,
                                           const Address& node_address) {
-  AcceptPolicy policy{.secret = options_.credential.key,
+  AcceptPolicy policy{.secret = key_ring_.secret.value_or(options_.credential.key),
+                      .next_secret = key_ring_.next_secret,
+                      .token_key = key_ring_.token_key,
                       .is_unix_socket = peer.storage.ss_family == AF_UNIX,
                       .node_address = node_address,
                       .bound_address = node_address};

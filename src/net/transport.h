@@ -28,6 +28,14 @@ class Transport {
   [[nodiscard]] bool has_handshake_backlog() const { return has_handshake_backlog_; }
   void set_payload_observer(PayloadObserver* observer) { context_.payload_observer = observer; }
 
+  void set_key_ring(const KeyRing& key_ring);
+  std::vector<ConnectionId> find_accepted_connections(
+      const std::function<bool(ConnectionId, const Principal&)>& predicate);
+  void replace_principal(ConnectionId connection_id, const Principal& principal);
+  [[nodiscard]] const Error* find_credential_error() const {
+    return context_.credential.find_error();
+  }
+
   ConnectionId connect(const Address& address, ConnectionHandler& handler);
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload);
@@ -95,6 +103,7 @@ class Transport {
   void report_warning(const std::string& message);
 
   TransportOptions options_;
+  KeyRing key_ring_;
   ConnectionContext context_;
   FrameHeaderEncoder encoder_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "auth/credential.h"
+#include "auth/client_credential.h"
 #include "net/ring_reclaimer.h"
 
 namespace ramvol {
@@ -24,6 +24,7 @@ std::string_view get_tls_policy_name(TlsPolicy policy);
 
 struct TransportOptions {
   Credential credential;  // A loop with listeners needs the cluster secret.
+  CredentialSources credential_sources;
   // Reach a node on this host through its Unix socket. Clients set it; daemons do not.
   bool prefers_unix_socket = false;
   // Pass the frames of a Unix socket through shared memory, which cuts the latency of small calls
@@ -51,6 +52,8 @@ struct TransportOptions {
   // connections, and a local one that gets no rings stays on the socket.
   std::size_t max_connections_per_volume = 2048;
   std::size_t max_rings_per_volume = 64;
+  // The tokens of one tenant may take half of max_accepted_connections, and this many rings.
+  std::size_t max_rings_per_tenant = 256;
   // For accepted connections. Time during which this process was stalled does not count.
   Duration handshake_timeout = 5s;
 

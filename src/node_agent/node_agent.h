@@ -25,6 +25,8 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
+  LocalAccessTable& get_access_table() { return session_.get_access_table(); }
+
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const {
     return principals_.contains(connection_id) || connection_id == session_.get_connection_id();
   }

@@ -161,7 +161,9 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
 // The leader accepts the session only after it has stored them, and then their replica is deleted.
 void RootSession::send_previous_records(const control::Registration& registration) {
   constexpr std::size_t kMaxPartBytes = 64 * kKiB;
-  std::vector<std::string> records = local_state_.read_previous_records();
+  std::vector<std::string> records =
+      access_table_.encode_previous_records(local_state_.get_epoch());
+  std::ranges::move(local_state_.read_previous_records(), std::back_inserter(records));
   for (auto record = records.begin(); record != records.end();) {
     control::Envelope envelope;
     control::NodeReport& part = *envelope.mutable_report();
@@ -305,7 +307,8 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::kStoreTombstones:
       return local_state_.store_tombstones(command.store_tombstones());
     case control::NodeCommand::kUpdateAccess:
-      return;
+      access_table_.apply_update(command.update_access());
+      break;
     case control::NodeCommand::kRequestLease: {
       store_lease_request(command.request_lease());
       control::NodeReport report;
@@ -489,6 +492,7 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   part.set_has_unlisted_replicas(reporter_.has_unlisted_replicas());
   part.set_command_watermark(host_.get_command_watermark());
   const SegmentUsage usage = host_.get_segment_usage();
+  part.set_access_version(access_table_.store_and_get_version());
   part.set_used_bytes(usage.used_bytes);
   part.set_segment_feature_level(usage.feature_level);
   part.set_has_failed_creation(std::exchange(has_failed_creation_, false));

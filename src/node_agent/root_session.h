@@ -9,6 +9,7 @@
 #include "control/control_tuning.h"
 #include "control/leader_finder.h"
 #include "node_agent/direct_path_monitor.h"
+#include "node_agent/local_access_table.h"
 #include "node_agent/local_state.h"
 #include "node_agent/replica_reporter.h"
 #include "node_agent/segment_marker.h"
@@ -35,6 +36,7 @@ class RootSession final : private ConnectionHandler {
   // Starts a session with that leader, on `offered_id` unless that is kNoConnection. The caller
   // must then pass that connection's events here, and forget it: this class closes it.
   void accept_invitation(const control::ClusterView& view, ConnectionId offered_id);
+  LocalAccessTable& get_access_table() { return access_table_; }
   [[nodiscard]] ConnectionId get_connection_id() const { return connection_id_; }
   [[nodiscard]] bool is_leader_overloaded() const {
     return runtime_.get_time() < overload_end_time_;
@@ -84,6 +86,7 @@ class RootSession final : private ConnectionHandler {
   ReplicaReporter reporter_;
   SegmentMarker marker_;
   DirectPathMonitor path_monitor_{runtime_, [this] { open_session({leader_path_.node_address}); }};
+  LocalAccessTable access_table_{host_};
 
   ConnectionId connection_id_{};
   Path leader_path_;

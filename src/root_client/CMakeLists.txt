@@ -1,1 +1,1 @@
-ramvol_add_library(root_client ramvol_control)
+ramvol_add_library(root_client ramvol_auth ramvol_control)

@@ -12,6 +12,7 @@
 #include "control/limits.h"
 #include "root_client/leader_channel.h"
 #include "root_client/root_bootstrap.h"
+#include "root_client/route_decoding.h"
 #include "root_client/seed_selector.h"
 #include "root_client/view_refresher.h"
 
@@ -21,21 +22,6 @@ namespace {
 std::vector<control::NodeSummary> convert_nodes(control::Response&& response) {
   const auto& nodes = response.node_list().nodes();
   return {nodes.begin(), nodes.end()};
-}
-
-VolumeRoute decode_route(const control::Route& route) {
-  std::vector<VolumeRoute> layers;
-  std::ranges::transform(route.layers(), std::back_inserter(layers), decode_route);
-  return {.volume_id = VolumeId{route.volume_id()},
-          .name = route.name(),
-          .parameters = decode_record<VolumeParameters>(route.parameters()),
-          .configuration = decode_configuration(route.configuration()),
-          .leader_hint = ReplicaId{route.leader_hint()},
-          .is_lost = route.is_lost(),
-          .is_created = route.is_created(),
-          .layers = std::move(layers),
-          .stored_bytes = route.stored_bytes(),
-          .has_dropped_layers = route.has_dropped_layers()};
 }
 
 VolumeRoute convert_route(control::Response&& response) { return decode_route(response.route()); }
@@ -73,7 +59,8 @@ bool is_within_tenant(const control::Request& request) {
          request.has_delete_volume_id() || request.has_find_volume_name() ||
          request.has_inspect_volume_name() || request.has_list_volumes_after() ||
          request.has_publish_cache() || request.has_delete_cache() ||
-         request.has_find_cache_key() || request.has_list_caches_after();
+         request.has_find_cache_key() || request.has_list_caches_after() ||
+         request.has_create_token();
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -576,6 +563,13 @@ void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {
       {}, std::move(request), [](control::Response&& response) { return response.finalization(); },
       std::move(callback));
 }
+
+void RootClient::send_request(control::Request request, Time start_time,
+                              Callback<control::Response> callback) {
+  implementation_->send_request(std::move(request), start_time, std::move(callback));
+}
+
+Runtime& RootClient::get_runtime() const { return implementation_->runtime; }
 
 void RootClient::cancel_upgrade(Callback<void> callback) {
   control::Request request;

@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "auth/credential.h"
 #include "base/feature_level.h"
 #include "base/runtime.h"
 #include "base/seed_addresses.h"
@@ -75,6 +76,20 @@ struct VolumeUpdate {
   std::optional<std::uint64_t> size_bytes;
   std::optional<Duration> ttl;  // Zero removes it.
   bool is_salvage = false;
+};
+
+// Without a volume_id, the token is for RootClientOptions::tenant_name, or for the caller's tenant.
+struct CreateTokenOptions {
+  std::optional<VolumeId> volume_id;
+  bool is_read_only = false;  // Only with a volume_id.
+  Duration ttl{};             // 0: 24 hours for a tenant, and no expiry for a volume.
+  std::vector<std::string> read_patterns;
+  std::vector<std::string> write_patterns;
+};
+
+struct IssuedToken {
+  Credential credential;
+  VolumeRoute route;  // Of a token for one volume.
 };
 
 class RootClient : public VolumeLocator {
@@ -179,6 +194,18 @@ class RootClient : public VolumeLocator {
   // One step towards the highest feature level. Repeat it until every node is marked.
   void finalize_upgrade(Callback<control::Finalization> callback);
 
+  // These four are in access_calls.cc, and fail with kInvalidArgument below kTenantFeatureLevel.
+
+  void create_token(const CreateTokenOptions& options, Callback<IssuedToken> callback);
+  // Ordered by id.
+  void list_tokens(Callback<std::vector<control::TokenSummary>> callback);
+  // Succeeds once every node that could serve the token has closed its connections. After 10 s it
+  // fails with kUnknownOutcome and names the other nodes, which the revocation still reaches later.
+  void revoke_token(TokenId token_id, Callback<void> callback);
+  // Succeeds once every node refuses the previous secret, and returns the id of the interim token.
+  // The runtime must fall back to `new_secret`. After 30 s it fails like revoke_token().
+  void rotate_secret(const Key& new_secret, bool revokes_tokens, Callback<TokenId> callback);
+
   // Adds nodes through which to find the root, such as the members of a VolumeRoute.
   void add_addresses(const std::vector<Address>& addresses);
 
@@ -187,6 +214,15 @@ class RootClient : public VolumeLocator {
 
   void request_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
   void request_cache_clone(const CloneCacheOptions& options, Callback<CacheClone> callback);
+  void send_request(control::Request request, Time start_time,
+                    Callback<control::Response> callback);
+  [[nodiscard]] Runtime& get_runtime() const;
+  void list_remaining_tokens(std::uint64_t previous_id, std::vector<control::TokenSummary> tokens,
+                             Callback<std::vector<control::TokenSummary>> callback);
+  // Repeats `request` until its change has reached all nodes.
+  void await_propagation(const control::Request& request, Time deadline, bool is_stored,
+                         Callback<control::Propagation> callback);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "segment/access_log.h"
 
 namespace ramvol {
 namespace {
@@ -55,7 +56,7 @@ std::optional<SlotIndex> SlotTable::create_slot(const ReplicaIdentity& identity,
   const auto slots = get_slots();
   const std::size_t slot_index =
       std::ranges::find(slots, kNoPage, &ReplicaSlot::header_page_id) - slots.begin();
-  if (slot_index == kMaxReplicaSlots || allocator_.get_available_count() < 4) {
+  if (slot_index >= kAccessLogSlotIndex || allocator_.get_available_count() < 4) {
     return std::nullopt;
   }
   segment_.modify(segment_.get_header().slot_count) = std::max(slots.size(), slot_index + 1);

@@ -109,6 +109,12 @@ class ReplicaHost {
   [[nodiscard]] virtual std::string load_node_record() const = 0;
   virtual void store_node_record(std::string_view record) = 0;
 
+  // A larger opaque byte string in the segment. The first returns it as it was at this daemon's
+  // start, and only once. The others are crash-atomic, and return false if no pages are free.
+  virtual std::string take_access_log() = 0;
+  virtual bool append_access_log(std::string_view bytes) = 0;
+  virtual bool replace_access_log(std::string_view bytes) = 0;
+
   // The highest command sequence that this segment has executed or skipped.
   [[nodiscard]] virtual std::uint64_t get_command_watermark() const = 0;
   virtual void advance_command_watermark(std::uint64_t command_sequence) = 0;

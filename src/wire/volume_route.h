@@ -30,6 +30,11 @@ struct VolumeRoute {
   [[nodiscard]] bool is_layer() const { return clone_id != VolumeId{}; }
 };
 
+// Returns what ends the body of a ClientRequest: nothing for a credential that needs no such key.
+inline Bytes get_key_bytes(const VolumeKey& volume_key) {
+  return volume_key != VolumeKey{} ? get_record_bytes(volume_key) : Bytes();
+}
+
 class VolumeLocator {
  public:
   virtual ~VolumeLocator() = default;

@@ -22,6 +22,7 @@ function(ramvol_add_fuzzer name)
 endfunction()
 
 ramvol_add_fuzzer(protocol ramvol_api)
+ramvol_add_fuzzer(credential ramvol_api ramvol_node_agent)
 ramvol_add_fuzzer(data_plane ramvol_sim)
 ramvol_add_fuzzer(journal ramvol_fs GTest::gtest)
 ramvol_add_fuzzer(rings ramvol_net)

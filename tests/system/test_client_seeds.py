@@ -141,3 +141,14 @@ def test_only_an_unknown_name_is_a_configuration_error(tmp_path, service, expect
     ):
         result = run_command(*prefix, *command, check=False, cwd=tmp_path)
         assert b"cannot resolve" in result.stderr and result.returncode == expected_code
+
+
+@pytest.mark.long_fault
+def test_token_works_after_its_three_nodes_were_drained_and_stopped(start_cluster):
+    cluster = start_cluster(8, "64MiB")
+    job = cluster.use_token(cluster.create_volume("v", kind="block", size="1MiB"))
+    for node_name in cluster.get_replica_nodes("v"):
+        cluster.run("node", "drain", node_name)
+        cluster.kill_anchors(node_name)
+
+    job.write_volume("v", b"data")

@@ -11,8 +11,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.processes import list_children, pause_processes
 from harness.raw_client import (
-    OK_VERDICT, RING_PROOF, SHARED_MEMORY_TRANSPORT, Handshake, connect_to_node, encode_read,
-    open_session, request_verdict
+    RING_PROOF, SHARED_MEMORY_TRANSPORT, Handshake, connect_to_node, open_session,
 )
 from harness.waiting import wait_until
 
@@ -99,14 +98,6 @@ def test_client_that_closes_after_its_proof_causes_no_warning(target):
         handshake.send_proof(challenge, RING_PROOF)
     target.assert_daemon_responds()  # Its two round trips follow the handling of that proof.
     assert "no shared memory" not in (target.cluster.directory / "node-0.log").read_text()
-
-
-def test_client_of_the_first_release_continues_on_the_socket(target):
-    volume = target.cluster.get_volume_info("v")
-    replica = next(replica for replica in volume["replicas"] if replica["node"] == "node-0")
-    with open_session(target.node, target.token, SHARED_MEMORY_TRANSPORT) as connection:
-        frame = encode_read(int(volume["volume_id"]), replica["replica_id"], [4096])
-        assert request_verdict(connection, frame) == OK_VERDICT
 
 
 def test_unread_rings_of_a_token_holder_do_not_prevent_restarts(unprivileged_target):

@@ -1,6 +1,5 @@
 """A holder of a token cannot pose as a node to another holder."""
 
-import base64
 import contextlib
 import hmac
 import os
@@ -11,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.raw_client import (
-    FRAME_HEADER, HELLO_FRAME, READ_REQUEST, REQUEST_FRAME, compute_crc32c, receive_bytes
+    FRAME_HEADER, HELLO_FRAME, READ_REQUEST, REQUEST_FRAME, compute_crc32c, decode_token,
+    receive_bytes,
 )
 
 RESPONSE_FRAME, IS_LEADER_FLAG = 21, 1
@@ -25,8 +25,9 @@ def send_frame(connection, frame_type, body, payload=b""):
 
 def serve_as_leader(connection, token):
     """Answer every read with the byte "x", knowing only `token`."""
-    key = base64.urlsafe_b64decode(token.removeprefix("ramvol1_") + "==")[4:36]
+    key, ticket = decode_token(token)
     hello, nonce = receive_bytes(connection, 64), os.urandom(32)
+    assert receive_bytes(connection, len(ticket)) == ticket
     proof = hmac.digest(key, b"acceptor\0" + hello + nonce, "sha256")
     connection.sendall(b"rmvl" + bytes(4) + nonce + proof)
     receive_bytes(connection, 32)
@@ -47,8 +48,8 @@ def serve_as_leader(connection, token):
 def test_reader_gets_no_data_from_another_holder_of_its_token(start_cluster):
     cluster = start_cluster(3, "256MiB")
     cluster.write_volume(cluster.create_volume("disk", kind="block"), b"data")
-    reader = cluster.use_token("disk", "--read-only")
     token = cluster.create_token("disk", "--read-only")
+    reader = cluster.use_token_text(token)
     node = cluster.get_node(cluster.get_leader("disk"))
     cluster.kill_anchors(*cluster.anchors)  # No other replica can answer first.
 

@@ -22,7 +22,8 @@ def test_each_release_uses_the_tokens_of_each(any_cluster):
     any_cluster.create_volume("disk", kind="block")
     sides = (any_cluster.use_current_program(), use_released_program(any_cluster))
     for creator, holder in itertools.product(sides, sides):
-        job = holder.use_config(creator.use_token("disk").config_path)
+        options = ["--legacy"] if (creator, holder) == sides else []
+        job = holder.use_config(creator.use_token("disk", *options).config_path)
         data = str(job.config_path).encode()
         job.write_volume("disk", data)
         assert job.read_volume("disk", len(data)) == data

@@ -1,37 +1,13 @@
 """Authentication and encryption between hosts, which are network namespaces here."""
 
-import contextlib
 import secrets
-import sys
-from pathlib import Path
 
+from harness.packet_capture import capture_packets
 from harness.programs import assert_error
 from harness.waiting import wait_until
 
 MARKER = b"plaintext marker"
 DATA = MARKER * 4096
-# Copies every packet of its network namespace to stdout.
-CAPTURE_PROGRAM = """
-import os, socket
-ETH_P_ALL, SO_RCVBUFFORCE = 3, 33
-capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
-capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
-os.write(1, b"ready")
-while True:
-    os.write(1, capture.recv(1 << 17))
-"""
-
-
-@contextlib.contextmanager
-def capture_packets(cluster, min_bytes):
-    """Yield the path of a file that afterwards holds at least `min_bytes` of bridge traffic."""
-    path = cluster.make_path("packets")
-    with path.open("wb") as file:
-        process, _ = cluster.spawn("-c", CAPTURE_PROGRAM, program=Path(sys.executable), stdout=file)
-    wait_until(lambda: path.stat().st_size > 0, "the capture had started")
-    yield path
-    wait_until(lambda: path.stat().st_size >= min_bytes, "the packets were captured")
-    process.kill()
 
 
 def use_config_text(cluster, text):

@@ -133,7 +133,9 @@ def test_credentials_are_in_no_output_argument_or_public_file(cluster):
         config_path.touch(mode=0o600)
         config_path.write_text(content)
         result = cluster.run("status", "--config", config_path, check=False)
-        texts.append(assert_error(result, "invalid_argument"))
+        is_valid_toml = content.startswith('token = "') and content.endswith('"')
+        expected_error = "permission_denied" if is_valid_toml else "invalid_argument"
+        texts.append(assert_error(result, expected_error))
     script = "cat /proc/$PPID/cmdline /proc/$PPID/environ; env"
     for view in (cluster, cluster.use_token("v")):
         volume_argument = f"v:{cluster.make_path('mount')}"

@@ -207,6 +207,10 @@ Result<void> authorize_request(ClusterState& state, const Claims& claims,
     case control::Request::kListCachesAfter:
     case control::Request::kListTenantsAfter:
     case control::Request::kGetFeatureLevel:
+    // token_catalog.h authorizes each token that these concern.
+    case control::Request::kCreateToken:
+    case control::Request::kListTokensAfter:
+    case control::Request::kRevokeTokenId:
       return authorizer.authorize_tenant(Action::kUseTenant);
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:

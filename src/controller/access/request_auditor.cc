@@ -3,6 +3,9 @@
 #include <string_view>
 #include <utility>
 
+#include "auth/authorization.h"
+#include "auth/ticket.h"
+
 namespace ramvol {
 namespace {
 
@@ -51,6 +54,13 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
     case control::Request::kDeleteTenantId:
       return {.action = "delete_tenant",
               .name = get_tenant_name(state, request.delete_tenant_id())};
+    case control::Request::kCreateToken:
+      return {.action = "create_token"};
+    case control::Request::kRevokeTokenId:
+      return {.action = "revoke_token",
+              .name = format_token_id(TokenId{request.revoke_token_id()})};
+    case control::Request::kRotateSecret:
+      return {.action = "rotate_secret"};
     case control::Request::kDrainNode:
       return {.action = "drain_node", .name = request.drain_node().name()};
     case control::Request::kRemoveNodeName:
@@ -70,6 +80,7 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:
     case control::Request::kListTenantsAfter:
+    case control::Request::kListTokensAfter:
     case control::Request::kListNodes:
     case control::Request::kListNodeCounters:
     case control::Request::kGetStatus:
@@ -103,6 +114,8 @@ void RequestAuditor::finish_request(const RequestOrigin& origin, const Claims& c
     event.error = decode_error(response.error());
   } else if (response.has_interrupted()) {
     event.error = Error{ErrorCode::kUnknownOutcome, "the root leader lost its leadership"};
+  } else if (const auto credential = decode_credential(to_bytes(response.token().credential()))) {
+    event.name = format_token_id(credential->principal.claims.token_id);
   } else if (response.has_route()) {
     event.volume_id = VolumeId{response.route().volume_id()};
     if (!response.route().is_created()) {

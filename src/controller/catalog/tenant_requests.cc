@@ -1,6 +1,7 @@
 // The Controller's handling of the requests about tenants.
 #include "base/feature_level.h"
 #include "control/limits.h"
+#include "controller/access/propagation.h"
 #include "controller/catalog/tenant_catalog.h"
 #include "controller/controller.h"
 #include "controller/tenant_summaries.h"
@@ -30,11 +31,18 @@ void Controller::start_tenant_request(const RequestOrigin& origin,
     return context_.respond_done(origin, make_feature_level_error("a tenant", kTenantFeatureLevel));
   }
   if (request.has_delete_tenant_id()) {
-    return context_.respond_done(origin,
-                                 delete_tenant(state_, TenantId{request.delete_tenant_id()}));
+    const TenantId tenant_id{request.delete_tenant_id()};
+    return context_.respond_done(origin, delete_tenant(state_, tenant_id).map([&] {
+      propagate_tenant(context_, tenant_id);
+    }));
   }
-  respond_with_tenant(request.has_create_tenant() ? create_tenant(state_, request.create_tenant())
-                                                  : update_tenant(state_, request.update_tenant()));
+  const Result<const Tenant*> tenant = request.has_create_tenant()
+                                           ? create_tenant(state_, request.create_tenant())
+                                           : update_tenant(state_, request.update_tenant());
+  if (tenant) {
+    propagate_tenant(context_, (*tenant)->get_id());
+  }
+  respond_with_tenant(tenant);
 }
 
 }  // namespace ramvol

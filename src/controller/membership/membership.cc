@@ -11,6 +11,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/supported_releases.h"
+#include "controller/access/propagation.h"
 #include "controller/membership/replica_reports.h"
 
 namespace ramvol {
@@ -92,6 +93,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   }
   node->command_watermark = report.command_watermark();
   node->used_bytes = report.used_bytes();
+  node->access_version = report.access_version();
   node->registration.set_segment_feature_level(report.segment_feature_level());
   if (report.has_counters()) {
     node->counters = report.counters();
@@ -102,6 +104,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   }
   const bool is_first_report = !std::exchange(node->has_watermark, true);
   if (is_first_report) {
+    send_access_table(context_, *node);  // No replica may serve a client before that.
     resend_creations(*node);
   }
   if (!node->has_inventory) {

@@ -1,6 +1,7 @@
 // The part of Membership that takes over the records of a superseded root group, from the nodes
 // that had its replicas or tombstones. Such a replica may lack the latest changes. So only
 // deletions and removals, which are final, count as facts.
+#include "controller/access/propagation.h"
 #include "controller/catalog/tenant_catalog.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/replica_reports.h"
@@ -20,6 +21,10 @@ void Membership::apply_previous_records(const control::NodeReport& report) {
       apply_previous_record(state_, record.volume());
     } else if (record.has_cache()) {
       restore_key(state_, record.cache());
+    } else if (record.has_token()) {
+      state_.get_tokens().add_record(record.token());
+    } else if (record.has_access_entry()) {
+      restore_access_entry(state_, record.access_entry());
     } else if (record.has_tenant()) {
       restore_tenant(state_, record.tenant());
     } else if (record.has_cluster() && !state_.has_complete_inventory()) {

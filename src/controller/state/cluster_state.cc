@@ -73,6 +73,10 @@ bool ClusterState::load_next_records() {
       grantor_set_location_ = location;
     } else if (record.has_key_deletion()) {
       key_deletions_.load_record(location, record.key_deletion());
+    } else if (record.has_token()) {
+      tokens_.load_record(location, record.token());
+    } else if (record.has_access_entry()) {
+      access_table_.load_record(location, record.access_entry());
     } else if (record.has_tenant()) {
       tenants_.load_record(location, record.tenant());
     }

@@ -11,6 +11,8 @@
 #include <set>
 #include <string>
 
+#include "controller/access/access_table.h"
+#include "controller/access/token_table.h"
 #include "controller/catalog/cache_table.h"
 #include "controller/placement/placement.h"
 #include "controller/state/key_deletions.h"
@@ -152,6 +154,8 @@ class ClusterState {
 
   CacheTable& get_caches() { return caches_; }
   TenantTable& get_tenants() { return tenants_; }
+  TokenTable& get_tokens() { return tokens_; }
+  AccessTable& get_access_table() { return access_table_; }
 
   // Has the versions that a key may name, with what they and their layers count against the quota.
   using VersionIndex = std::set<std::pair<std::uint64_t, VolumeId>, std::greater<>>;
@@ -222,6 +226,8 @@ class ClusterState {
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};
   TenantTable tenants_{store_};
+  TokenTable tokens_{store_};
+  AccessTable access_table_{store_, [this] { return allocate_sequence(); }};
   VersionIndex versions_by_size_;
   KeyDeletions key_deletions_{store_};
 };

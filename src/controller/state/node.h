@@ -46,6 +46,7 @@ struct Node {
   bool is_inventory_page_due = false;  // The last one was answered, and the next is not requested.
   control::Registration registration;
   std::uint64_t command_watermark = 0;
+  std::uint64_t access_version = 0;  // Of the access table in its segment.
   std::uint64_t used_bytes = 0;
   std::optional<control::NodeCounters> counters;
   std::uint64_t refresh_id = 0;

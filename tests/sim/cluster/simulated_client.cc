@@ -121,10 +121,10 @@ void SimulatedClient::attach_async(VolumeId volume_id, bool is_writer, Duration 
                                    Callback<Attachment> callback) {
   VolumeEntry& volume = volumes_.at(volume_id);
   VolumeHistory& history = volume.history;
+  VolumeRoute route = options_.uses_initial_routes ? volume.initial_route : volume.route;
+  route.volume_key = volume_keys_[volume_id];
   data_client_->attach(
-      {.route = options_.uses_initial_routes ? volume.initial_route : volume.route,
-       .is_writer = is_writer,
-       .busy_timeout = busy_timeout},
+      {.route = std::move(route), .is_writer = is_writer, .busy_timeout = busy_timeout},
       [this, &history, callback = std::move(callback), invocation = history.allocate_event_index(),
        start_time = get_scheduler().get_time()](Result<std::shared_ptr<VolumeIo>> result) {
         if (!result) {
@@ -157,8 +157,10 @@ void SimulatedClient::record_lapse() {
 
 void SimulatedClient::start_process() {
   process_ = std::make_unique<Process>(
-      *this,
-      ProcessOptions{.principal = options_.principal, .colocated_host = options_.colocated_node});
+      *this, ProcessOptions{.principal = options_.principal,
+                            .secret = options_.secret.value_or(Key{}),
+                            .credential_sources = options_.credential_sources,
+                            .colocated_host = options_.colocated_node});
   if (options_.root_client.seed_addresses.empty()) {
     static_locator_ = std::make_unique<StaticLocator>(*this);
   } else {

@@ -23,6 +23,8 @@ struct ClientOptions {
   DataClientOptions data_client;  // An empty holder_name becomes the name of the host.
   RootClientOptions root_client;  // Without seed_addresses, routes come from the VolumeDirectory.
   Principal principal = Principal::make_node();
+  std::optional<Key> secret;  // Empty: that of SimulatedCluster::set_secret().
+  CredentialSources credential_sources;
   bool uses_initial_routes = false;  // Attaches with the route from the creation, as with a token.
   const Host* colocated_node = nullptr;   // Counts as local, but has its own clock and faults.
   Duration max_operation_duration = 10s;  // Raise it only for a load that itself takes longer.
@@ -106,6 +108,11 @@ class SimulatedClient : public Host {
   void attach_async(VolumeId volume_id, bool is_writer, Duration busy_timeout,
                     Callback<Attachment> callback);
 
+  // Makes later attachments present the key of `route`, as the token of a tenant must.
+  void store_volume_key(const VolumeRoute& route) {
+    volume_keys_[route.volume_id] = route.volume_key;
+  }
+
   // Records that every present attachment of this client has lapsed.
   void record_lapse();
 
@@ -117,6 +124,7 @@ class SimulatedClient : public Host {
 
   VolumeDirectory& volumes_;
   ClientOptions options_;
+  std::map<VolumeId, VolumeKey> volume_keys_;
   std::uint64_t restart_count_ = 0;
   std::unique_ptr<Process> process_;
   std::unique_ptr<RootClient> root_client_;

@@ -87,11 +87,20 @@ SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
   if (options_.has_root && options.root_client.seed_addresses.empty()) {
     options.root_client.seed_addresses = get_seed_addresses();
   }
+  options.secret = options.secret.value_or(secret_);
   options.root_client.max_initial_feature_level = options_.feature_level;
   SimulatedClient& client = clients_.emplace_back(
       network_, fmt::format("client-{}", clients_.size()), volumes_, std::move(options));
   draw_clock_rate(client);
   return client;
+}
+
+void SimulatedCluster::set_secret(const Key& secret) {
+  secret_ = secret;
+  operator_client_ = nullptr;
+  for (SimulatedNode& node : nodes_) {
+    node.set_next_anchor_secret(secret);
+  }
 }
 
 void SimulatedCluster::raise_feature_level() {

@@ -94,6 +94,10 @@ class SimulatedCluster {
   // does. Each group then switches at its leader's next heartbeat.
   void raise_feature_level();
 
+  // The secret of the clients, and the replacements of anchors, that start from now on. A client
+  // can choose another.
+  void set_secret(const Key& secret);
+
   // A client for root calls, which no fault affects unless a test injects one.
   SimulatedClient& get_operator_client();
   // The same for an operator who has selected a tenant. It stays bound to that tenant's first id.
@@ -159,6 +163,7 @@ class SimulatedCluster {
   std::deque<SimulatedClient> clients_;
   SimulatedClient* operator_client_ = nullptr;
   std::map<std::string, SimulatedClient*> tenant_clients_;
+  Key secret_{};
   std::uint64_t volume_name_count_ = 0;
   ReplicaId last_joining_replica_id_{kMaxMembers};
 };

@@ -62,7 +62,8 @@ void SimulatedNode::start_daemon() {
     }
   };
   process_ = std::make_unique<Process>(
-      *this, ProcessOptions{.after_step = after_step, .after_kill = after_kill});
+      *this,
+      ProcessOptions{.secret = anchor_secret_, .after_step = after_step, .after_kill = after_kill});
   process_->post_task([this] { open_daemon(); });
 }
 
@@ -118,6 +119,7 @@ void SimulatedNode::replace_anchor() {
     kill_anchor();
   }
   power_on();
+  anchor_secret_ = next_anchor_secret_;
   info_ = {.name = get_name(),
            .failure_domain = options_.failure_domain,
            .address = get_address(),

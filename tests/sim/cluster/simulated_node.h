@@ -63,6 +63,7 @@ class SimulatedNode : public Host {
   void kill_anchor(AnchorLoss loss = AnchorLoss::kKill);
   // Starts a new incarnation at the same address, after killing the anchor if it lives.
   void replace_anchor();
+  void set_next_anchor_secret(const Key& secret) { next_anchor_secret_ = secret; }
   // The same, but the anchor has `incarnation` and its segment starts with `content`.
   void restore_anchor(Incarnation incarnation, Bytes content);
 
@@ -88,6 +89,8 @@ class SimulatedNode : public Host {
   void request_upgrade(std::uint64_t upgrade_id, const std::string& daemon_path);
 
   NodeOptions options_;
+  Key anchor_secret_{};
+  Key next_anchor_secret_{};
   NodeInfo info_;
   std::optional<SegmentMemory> segment_;
   std::unique_ptr<Process> process_;

@@ -75,7 +75,9 @@ struct Socket {
   Host* host = nullptr;
   std::uint64_t boot_count = 0;  // Of the host. A reboot silently closes the socket.
   Socket* peer = nullptr;
-  Principal principal;
+  Principal principal;  // On the accepting end.
+  Key initiator_key{};  // On both ends.
+  bool is_outbound = false;
 
   ConnectionId connection_id{};  // In the host's process. None while in the backlog.
   ConnectionHandler* handler = nullptr;

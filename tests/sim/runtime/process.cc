@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "auth/credential_frames.h"
+#include "auth/ticket.h"
 #include "base/check.h"
 #include "sim/runtime/frame_description.h"
 
@@ -87,7 +89,47 @@ ConnectionId Process::connect(const Address& address, ConnectionHandler& handler
   if (is_terminated_) {
     return kNoConnection;
   }
-  return register_socket(network_.connect_socket(host_, address, options_.principal), handler);
+  const Credential& credential = credential_.get_credential();
+  const auto socket = network_.connect_socket(host_, address, credential.principal);
+  socket->is_outbound = true;
+  socket->initiator_key = socket->peer->initiator_key = credential.key;
+  return register_socket(socket, handler);
+}
+
+void Process::set_key_ring(const KeyRing& key_ring) {
+  key_ring_ = key_ring;
+  const Key secret = (key_ring.uses_next_secret ? key_ring.next_secret : key_ring.secret)
+                         .value_or(options_.secret);
+  if (secret == credential_.get_credential().key) {
+    return;
+  }
+  credential_ = ClientCredential({.key = secret});
+  post_task([this, secret] {
+    for (const std::shared_ptr<Socket>& socket : list_sockets()) {
+      if (socket->is_outbound && socket->initiator_key != secret &&
+          sockets_.contains(socket->connection_id)) {
+        close(socket->connection_id);
+        socket->handler->handle_close(socket->connection_id, CloseReason::kBroken);
+      }
+    }
+  });
+}
+
+std::vector<ConnectionId> Process::find_accepted_connections(
+    const std::function<bool(ConnectionId, const Principal&)>& predicate) {
+  std::vector<ConnectionId> connection_ids;
+  for (const std::shared_ptr<Socket>& socket : list_sockets()) {
+    if (!socket->is_outbound && predicate(socket->connection_id, socket->principal)) {
+      connection_ids.push_back(socket->connection_id);
+    }
+  }
+  return connection_ids;
+}
+
+void Process::replace_principal(ConnectionId connection_id, const Principal& principal) {
+  if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {
+    entry->second->principal = principal;
+  }
 }
 
 void Process::send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
@@ -260,6 +302,23 @@ bool Process::run_guarded(const std::function<void()>& action) {
   return false;
 }
 
+// Stands in for the handshake. The key of a token without a ticket is the secret it derives from.
+std::optional<Principal> Process::authenticate_initiator(const Socket& socket) const {
+  if (!socket.principal.ticket.empty()) {
+    const auto credential = key_ring_.token_key
+                                ? open_ticket(*key_ring_.token_key, socket.principal.ticket)
+                                : std::nullopt;
+    return credential ? std::optional(credential->principal) : std::nullopt;
+  }
+  if (socket.initiator_key != key_ring_.secret.value_or(options_.secret) &&
+      socket.initiator_key != key_ring_.next_secret) {
+    return std::nullopt;
+  }
+  Principal principal = socket.principal;
+  principal.claims.key_id = compute_key_id(socket.initiator_key);
+  return principal;
+}
+
 void Process::accept_connections() {
   while (accept_handler_ != nullptr && !host_.backlog_.empty()) {
     const std::shared_ptr<Socket> socket = std::move(host_.backlog_.front());
@@ -270,7 +329,14 @@ void Process::accept_connections() {
     }
     const ConnectionId connection_id = register_socket(socket, *accept_handler_);
     network_.accept_socket(socket);
-    accept_handler_->handle_accept(connection_id, socket->principal);
+    if (const std::optional<Principal> principal = authenticate_initiator(*socket)) {
+      socket->principal = *principal;
+      accept_handler_->handle_accept(connection_id, socket->principal);
+    } else {
+      send_denial(*this, connection_id, {DenialCause::kUnknownKey}, "authentication failed");
+      flush();
+      close(connection_id);
+    }
   }
 }
 
@@ -298,6 +364,16 @@ bool Process::pause_inside_payload(const Socket& socket) {
 
 void Process::deliver_frame(const Socket& socket, const Packet& packet) {
   const Frame frame = packet.get_frame();
+  const bool is_client = accept_handler_ == nullptr;
+  if (frame.type == FrameType::kInterimCredential) {
+    return is_client ? credential_.store_interim_credential(frame.body) : void();
+  }
+  if (frame.type == FrameType::kCredentialDenial && is_client) {
+    close(socket.connection_id);
+    return socket.handler->handle_close(
+        socket.connection_id,
+        credential_.handle_denial(socket.initiator_key, frame.body, get_wall_time()));
+  }
   const bool is_observed = is_payload_observed(packet);
   if (is_observed) {
     report_payload_prefix(socket, frame, frame.payload.size());

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "auth/client_credential.h"
 #include "base/runtime.h"
 #include "sim/runtime/network.h"
 
@@ -19,6 +20,8 @@ struct ProcessKilled {};
 
 struct ProcessOptions {
   Principal principal = Principal::make_node();
+  Key secret{};  // That this process starts with, unless `principal` has a ticket.
+  CredentialSources credential_sources;
   // The host whose address counts as local, besides the process's own.
   const Host* colocated_host = nullptr;
   // Runs after each step that completed.
@@ -48,7 +51,8 @@ class Process : public Runtime {
   // Runtime.
   Time get_time() override { return host_.get_clock().read_time(); }
   WallTime get_wall_time() override {
-    return WallTime(std::chrono::floor<std::chrono::seconds>(scheduler_.get_time()));
+    return WallTime(std::chrono::floor<std::chrono::seconds>(scheduler_.get_time() +
+                                                             scheduler_.wall_time_offset));
   }
   std::uint64_t generate_random() override { return random_.generate(); }
   void add_poller(Poller& poller) override;
@@ -57,6 +61,11 @@ class Process : public Runtime {
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override { return {}; }  // A handshake takes no step.
   bool has_handshake_backlog() override { return host_.has_handshake_backlog; }
+  void set_key_ring(const KeyRing& key_ring) override;
+  std::vector<ConnectionId> find_accepted_connections(
+      const std::function<bool(ConnectionId, const Principal&)>& predicate) override;
+  void replace_principal(ConnectionId connection_id, const Principal& principal) override;
+  const Error* find_credential_error() override { return credential_.find_error(); }
   void set_payload_observer(PayloadObserver* observer) override { payload_observer_ = observer; }
   ConnectionId connect(const Address& address, ConnectionHandler& handler) override;
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
@@ -90,6 +99,7 @@ class Process : public Runtime {
   void run_step();
   bool run_guarded(const std::function<void()>& action);
   void accept_connections();
+  [[nodiscard]] std::optional<Principal> authenticate_initiator(const Socket& socket) const;
   void read_socket(const std::shared_ptr<Socket>& socket);
   [[nodiscard]] bool is_payload_observed(const Packet& packet) const;
   void report_payload_prefix(const Socket& socket, const Frame& frame, std::size_t prefix_bytes);
@@ -104,6 +114,8 @@ class Process : public Runtime {
   Network& network_;
   ProcessOptions options_;
   Random random_;
+  KeyRing key_ring_;
+  ClientCredential credential_{{options_.principal, options_.secret}, options_.credential_sources};
   bool is_terminated_ = false;
 
   SimulatedTime next_step_time_ = SimulatedTime::max();

@@ -71,6 +71,8 @@ class Scheduler {
                                 fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
 
+  Duration wall_time_offset{};  // Added to the simulated time by the wall clock of every host.
+
  private:
   struct Event {
     SimulatedTime time;

@@ -29,6 +29,10 @@ struct Caller {
     return keys;
   }
 
+  [[nodiscard]] TokenId get_token_id() const {
+    return client->get_options().principal.claims.token_id;
+  }
+
   SimulatedClient* client;
 };
 
@@ -46,12 +50,14 @@ struct TenantScenario : CloneScenario {
   Caller add_token_holder(const std::string& tenant_name,
                           std::vector<std::string> read_patterns = {},
                           std::vector<std::string> write_patterns = {}) {
-    const Claims claims{.role = Role::kTenant,
-                        .tenant_id = TenantId{get_tenant(tenant_name).tenant_id()},
-                        .token_id = TokenId{++token_count},
-                        .read_patterns = std::move(read_patterns),
-                        .write_patterns = std::move(write_patterns)};
-    return {&cluster.add_client({.principal = {claims}})};
+    const Caller creator{&cluster.add_client({.root_client = {.tenant_name = tenant_name}})};
+    return create_token_holder(creator, {.read_patterns = std::move(read_patterns),
+                                         .write_patterns = std::move(write_patterns)});
+  }
+
+  Caller create_token_holder(const Caller& creator, const CreateTokenOptions& options) {
+    const IssuedToken token = creator.call_root(&RootClient::create_token, options).value();
+    return {&cluster.add_client({.principal = token.credential.principal})};
   }
 
   control::TenantSummary get_tenant(const std::string& name) {
@@ -110,8 +116,6 @@ struct TenantScenario : CloneScenario {
     EXPECT_OK(caller.call_root(&RootClient::delete_volume_by_id, route.volume_id));
     return text;
   }
-
-  std::uint64_t token_count = 0;
 };
 
 }  // namespace ramvol::sim

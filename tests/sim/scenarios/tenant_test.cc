@@ -263,7 +263,7 @@ TEST_P(TenantRecovery, KeepsTenantsWithTheirVolumesAndKeys) {
   EXPECT_EQ(get_tenant("empty").quota_bytes(), kMiB);
 }
 
-INSTANTIATE_TEST_SUITE_P(LostVoters, TenantRecovery, testing::Values(3));
+INSTANTIATE_TEST_SUITE_P(LostVoters, TenantRecovery, testing::Values(3, 5));
 
 }  // namespace
 }  // namespace ramvol::sim

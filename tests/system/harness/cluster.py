@@ -82,10 +82,18 @@ class Cluster:
 
     def use_token(self, volume_name: str, *options: object) -> "Cluster":
         """Return a view of this cluster whose commands hold only a new token."""
+        return self.use_token_text(self.create_token(volume_name, *options))
+
+    def use_token_text(self, token: str) -> "Cluster":
         config_path = self.make_path("token.toml")
         config_path.touch(mode=0o600)
-        config_path.write_text(f'token = "{self.create_token(volume_name, *options)}"\n')
+        config_path.write_text(f'token = "{token}"\n')
         return self.use_config(config_path)
+
+    def issue_token(self, *options: object) -> tuple["Cluster", str]:
+        """Run `token create OPTIONS`. Return a view that holds only that token, and its id."""
+        result = self.run_json("token", "create", *options)
+        return self.use_token_text(result["token"]), result["id"]
 
     def use_tenant(self, tenant_name: str) -> "Cluster":
         """Return a view of this cluster whose commands select a tenant, with the cluster secret."""

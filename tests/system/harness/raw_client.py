@@ -66,20 +66,28 @@ def request_verdict(connection: socket.socket, frame: bytes) -> int:
     return receive_body(connection)[VERDICT_OFFSET]
 
 
+def decode_token(token: str) -> tuple[bytes, bytes]:
+    """Return the key and the ticket. See src/api/token.cc and src/auth/ticket.cc."""
+    records = base64.urlsafe_b64decode(token.removeprefix("ramvol1_") + "==")
+    seed_count, credential_length = struct.unpack_from("<HH", records, 4)
+    credential = records[8 + 18 * seed_count:][:credential_length]
+    key, claims_length = struct.unpack_from("<32s16xQ", credential)
+    return key, credential[56 + claims_length:]
+
+
 class Handshake:
     """A connection that has sent its hello."""
 
     def __init__(
         self, node: JsonObject, read_only_token: str, transport_kind: int, timeout: float = 30
     ) -> None:
-        token = base64.urlsafe_b64decode(read_only_token.removeprefix("ramvol1_") + "==")
-        self._key, volume_id = token[4:36], token[36:44]
+        self._key, ticket = decode_token(read_only_token)
         host, port = node["address"].split(":")
         address = socket.inet_pton(socket.AF_INET6, f"::ffff:{host}") + struct.pack("<H", int(port))
-        header = b"rmvl" + struct.pack("<HBB", 1, transport_kind, 3)  # Version 1, read-only token.
-        self._hello = header + volume_id + address + os.urandom(30)
+        header = b"rmvl" + struct.pack("<HBBQ", 1, transport_kind, 4, len(ticket))  # 4: a ticket.
+        self._hello = header + address + os.urandom(30)
         self.connection = connect_to_node(node, timeout)
-        self.connection.sendall(self._hello)
+        self.connection.sendall(self._hello + ticket)
 
     def send_proof(self, challenge: bytes, label: bytes) -> None:
         message = label + b"\0" + self._hello + challenge[8:40]

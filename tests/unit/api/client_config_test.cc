@@ -56,7 +56,7 @@ TEST_F(ClientConfigTest, LoadsWhatWasWritten) {
 }
 
 TEST_F(ClientConfigTest, WritesTokenWithOwnerOnlyMode) {
-  const std::string token = encode_token(generate_key(), make_route(), false);
+  const std::string token = encode_legacy_token(generate_key(), make_route(), false);
   ASSERT_TRUE(write_client_config(path_, {.token = token}));
   EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_EQ(load_client_config(path_).value().token, token);
@@ -111,7 +111,7 @@ TEST_F(ClientConfigTest, SecretFileIsPrivateAndNeverReplaced) {
 TEST(TokenTest, CarriesRouteAndDerivedKey) {
   const Key secret = generate_key();
   const VolumeRoute route = make_route();
-  const Token token = decode_token(encode_token(secret, route, true) + "\r\n").value();
+  const Token token = decode_token(encode_legacy_token(secret, route, true) + "\r\n").value();
   EXPECT_EQ(token.credential.key,
             derive_credential(secret, Principal::make_volume_holder(route.volume_id, true)).key);
   EXPECT_EQ(token.credential.principal.claims.volume_id, route.volume_id);
@@ -123,7 +123,7 @@ TEST(TokenTest, CarriesRouteAndDerivedKey) {
 }
 
 TEST(TokenTest, RefusesEveryTruncationAndChangedCharacter) {
-  const std::string text = encode_token(generate_key(), make_route(), false);
+  const std::string text = encode_legacy_token(generate_key(), make_route(), false);
   for (std::size_t index = 0; index + 1 < text.size(); ++index) {
     EXPECT_FALSE(decode_token(text.substr(0, index))) << "index=" << index;
     std::string changed = text;

@@ -32,6 +32,15 @@ class FakeReplicaHost : public ReplicaHost {
     return true;
   }
 
+  std::string take_access_log() override { return access_log; }
+  bool append_access_log(std::string_view bytes) override {
+    return replace_access_log(access_log + std::string(bytes));
+  }
+  bool replace_access_log(std::string_view bytes) override {
+    access_log = has_free_pages ? std::string(bytes) : access_log;
+    return has_free_pages;
+  }
+
   void propose_write(VolumeId, LeadershipId, WriteBatch batch, Callback<void> callback) override {
     proposals.emplace_back(std::move(batch), std::move(callback));
   }
@@ -70,6 +79,8 @@ class FakeReplicaHost : public ReplicaHost {
   std::map<std::uint64_t, std::string> pages;  // By offset.
   std::deque<std::pair<WriteBatch, Callback<void>>> proposals;
   std::deque<Callback<void>> confirmations;
+  std::string access_log;
+  bool has_free_pages = true;
 };
 
 }  // namespace ramvol

@@ -68,31 +68,6 @@ class ProtocolTest : public ::testing::TestWithParam<TransportKind> {
       pool_, make_hello(Principal::make_node(), GetParam(), address_), {.key = policy_.secret}};
 };
 
-// An acceptor of 0.1.0 sends the rings with its challenge, and knows only the plain proof.
-TEST(RingRequest, IsMadeOnlyIfTheChallengeBroughtNoRings) {
-  BufferPool pool;
-  const AcceptPolicy policy{.secret = generate_key(), .is_unix_socket = true};
-  for (const bool has_early_rings : {false, true}) {
-    ConnectionProtocol initiator(
-        pool, make_hello(Principal::make_node(), TransportKind::kSharedMemory, {}),
-        {.key = policy.secret});
-    ConnectionProtocol acceptor(pool, policy);
-    ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
-    EXPECT_FALSE(acceptor.uses_shared_memory());
-    if (has_early_rings) {
-      initiator.record_rings();
-    }
-
-    ASSERT_TRUE(deliver_bytes(initiator, take_output(acceptor)));
-    EXPECT_EQ(initiator.get_principal().has_value(), has_early_rings);
-    ASSERT_TRUE(deliver_bytes(acceptor, take_output(initiator)));
-    ASSERT_TRUE(deliver_bytes(initiator, take_output(acceptor)));
-
-    EXPECT_TRUE(acceptor.get_principal() && initiator.get_principal());
-    EXPECT_EQ(acceptor.uses_shared_memory(), !has_early_rings);
-  }
-}
-
 TEST_P(ProtocolTest, SendsFramesAfterOneRoundTripAndNotBefore) {
   ConnectionProtocol acceptor(pool_, policy_);
   const auto [first_flight, second_flight] = exchange_flights(acceptor);
