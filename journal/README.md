@@ -26,6 +26,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A mount in its job's memory cgroup: reserve the memory first](design/memory-cgroups.md)
 - [The processes, the directory and the exit code of a job](design/job-lifetime.md)
 - [A job sealed or published incomplete output](bugs/incomplete-output-was-sealed.md)
+- [Two separate faults of single replicas restarted a ttl](bugs/minority-faults-restart-ttl.md)
 - [Every user of a machine could read a job's volume](bugs/other-users-read-a-job.md)
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)

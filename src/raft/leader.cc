@@ -72,6 +72,30 @@ bool Leader::must_restart_ttl() const {
           !has_responsive_quorum(!state_.has_time_gap(), std::not_fn(&Progress::has_time_gap)));
 }
 
+// A member that kept the gap of its own fault would restart the ttl at the next fault of another.
+// Responses from before the round may predate an outage, so they refute nothing.
+void Leader::refute_time_gaps() {
+  if (gap_round_) {
+    const auto is_free_of_gaps = [&](const Progress& progress) {
+      return progress.acknowledged_round >= gap_round_->first && !progress.has_time_gap;
+    };
+    if (has_responsive_quorum(!state_.has_time_gap(), is_free_of_gaps)) {
+      mark_rare_branch("raft.refute_time_gap");
+      state_.gap_free_time = std::exchange(gap_round_, std::nullopt)->second;
+      state_.clear_time_gap(*state_.gap_free_time);
+    }
+    return;
+  }
+  const auto reports_gap = [&](const Progress& progress) {
+    return progress.has_time_gap && progress.is_responsive(state_.context);
+  };
+  if (state_.get_log_feature_level() >= kGroupFeatureLevel &&
+      (state_.has_time_gap() ||
+       std::ranges::any_of(replicators_, reports_gap, &Replicator::get_progress))) {
+    gap_round_ = {state_.read_rounds.request_round(), state_.get_group_time()};
+  }
+}
+
 bool Leader::is_ttl_end_confirmed(std::uint64_t round) const {
   return has_responsive_quorum(!state_.has_time_gap() && !state_.has_ttl_left(),
                                [&](const Progress& progress) {
@@ -247,6 +271,7 @@ void Leader::tick(bool is_heartbeat_due) {
     replicator.tick(is_heartbeat_due);
   }
   if (is_heartbeat_due) {
+    refute_time_gaps();
     renewals_.schedule_broadcast();
     copy_logs_.schedule_handover_retry();
     if (!can_commit()) {

@@ -103,6 +103,7 @@ class Leader {
   // Unlike in ReplicatorSet::has_quorum(), this replica counts only if `counts_self`.
   [[nodiscard]] bool has_responsive_quorum(
       bool counts_self, absl::FunctionRef<bool(const Progress&)> predicate) const;
+  void refute_time_gaps();
   [[nodiscard]] bool is_feature_level_due() const;
   LogIndex append_feature_level();
   [[nodiscard]] bool can_change_configuration() const;
@@ -116,6 +117,8 @@ class Leader {
   LogIndex no_op_index_ = 0;
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
   bool must_step_down_ = false;
+  // The round that asks whether a quorum has no time gap, and the time of its request.
+  std::optional<std::pair<std::uint64_t, GroupTime>> gap_round_;
   ReplicatorSet replicators_{state_};
   StandbySelector standbys_{replicators_, state_.context.hedge_delay};
   RenewalRounds renewals_{state_, replicators_, standbys_};

@@ -128,6 +128,9 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
   if (!follower_) {
     follower_.emplace(state_, leader);
   }
+  if (message.has_flag(RaftMessage::kRefutesTimeGap)) {
+    state_.clear_time_gap(message.group_time);
+  }
   leader_base_index_ = message.get_body<Append>().base_index;
   has_refused_shorter_log_ = false;
   if (is_new_leader || message.has_flag(RaftMessage::kHasQuorum)) {

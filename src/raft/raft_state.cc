@@ -151,6 +151,13 @@ bool RaftState::has_time_gap() const {
          (store.identity->parameters.ttl > Duration::zero() && is_contact_overdue());
 }
 
+void RaftState::clear_time_gap(GroupTime time) {
+  if (ttl_correction_.gap_time != GroupTime{} && ttl_correction_.gap_time <= time) {
+    store_ttl_correction(GroupTime{}, get_skipped_time());
+    store.commit();
+  }
+}
+
 bool RaftState::has_ttl_left() const {
   const Duration ttl = store.identity->parameters.ttl;
   return ttl > Duration::zero() &&

@@ -65,6 +65,8 @@ class RaftState {
   // restarted since. It has if this replica was long without a quorum, or if it has adopted a time
   // that ran ahead of its own clock: group time follows the fastest member, even a faulty one.
   [[nodiscard]] bool has_time_gap() const;
+  // Forgets a gap that was recorded by `time`, at which a quorum had none.
+  void clear_time_gap(GroupTime time);
   // Returns whether the volume's ttl has yet to pass on this node's own clock.
   [[nodiscard]] bool has_ttl_left() const;
   // Makes has_ttl_left() count from now, in the open transaction that installs a copied state.
@@ -82,6 +84,7 @@ class RaftState {
   RaftContext& context;
   ReplicaStore& store;
   ReadRounds read_rounds;
+  std::optional<GroupTime> gap_free_time;     // When this leader last found a quorum without a gap.
   Duration min_resignation_time{};            // In running time. See LeadershipTransfer.
   Duration min_uncertain_resignation_time{};  // If the responsive followers are no quorum.
 

@@ -195,6 +195,10 @@ RaftMessage Replicator::create_append(const Append& append) const {
   message.flags |= state_->store.is_complete() ? RaftMessage::kIsComplete : 0;
   message.flags |= context.flow.was_lossy() ? RaftMessage::kIsLossy : 0;
   message.flags |= is_deferred_ ? RaftMessage::kIsIdle : 0;
+  if (progress_.has_time_gap && state_->gap_free_time &&
+      message.group_time < *state_->gap_free_time + context.tuning.election_timeout) {
+    message.flags |= RaftMessage::kRefutesTimeGap;
+  }
   return message;
 }
 

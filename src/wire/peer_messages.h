@@ -125,6 +125,8 @@ struct RaftMessage {
   static constexpr std::uint16_t kHasUnrenewedReader = 1 << 11;
   static constexpr std::uint16_t kHasTimeGap = 1 << 12;
   static constexpr std::uint16_t kHasTtlLeft = 1 << 13;
+  // In an append: a quorum had no time gap within an election timeout before group_time.
+  static constexpr std::uint16_t kRefutesTimeGap = kHasTimeGap;
   // In an append response: the leader's daemon keeps restarting.
   static constexpr std::uint16_t kHasSeenCrashLoop = 1 << 14;
   static constexpr std::uint16_t kIsResignation = 1 << 15;  // A kTimeoutNow of a stalled leader.

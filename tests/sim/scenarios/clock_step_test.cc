@@ -67,6 +67,27 @@ TEST(TtlAfterOutage, StartsAgainAlthoughDaemonsRestart) {
   }
 }
 
+TEST(TtlAfterMinorityFaults, EndsOnTime) {
+  for (std::size_t first_index = 0; first_index < 3; ++first_index) {
+    for (const std::size_t second_index : {(first_index + 1) % 3, (first_index + 2) % 3}) {
+      GroupScenario scenario({}, {.ttl = 20s});
+      SimulatedCluster& cluster = scenario.cluster;
+      ASSERT_OK(scenario.writer.release_attachment());
+      for (const std::size_t index : {first_index, second_index}) {
+        cluster.advance_time(3s);
+        cluster.get_node(index).pause_host();
+        cluster.advance_time(6s);
+        cluster.get_node(index).resume_host();
+      }
+
+      cluster.advance_time(4s);
+
+      EXPECT_TRUE(cluster.get_leader(scenario.volume_id).get_status(scenario.volume_id)->is_retired)
+          << "first_index=" << first_index << " second_index=" << second_index;
+    }
+  }
+}
+
 // The parameter is the index of the faulty node. Node 0 leads.
 class TtlUnderClockFault : public testing::TestWithParam<std::size_t>, protected GroupScenario {
  protected:
