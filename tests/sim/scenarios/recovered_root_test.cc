@@ -289,8 +289,25 @@ class LossOfAllVoters : public RecoveredRoot {
     return result.wait_for_result().has_value();
   }
 
+  // With these, most grantors survive the loss of the voters and of three more nodes.
+  void add_nodes() {
+    for (int count = 0; count < 4; ++count) {
+      cluster.add_node();
+    }
+    cluster.advance_time(2s);
+  }
+
+  // Tombstones are not awaited, so no promise may depend on them.
+  void drop_tombstones() {
+    filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+      return envelope.command().has_store_tombstones() ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+  }
+
   // Returns that version and its stopped nodes. Those of the previous one have missed its deletion.
   std::pair<VolumeId, Nodes> recover_without_latest_version() {
+    add_nodes();
+    drop_tombstones();
     const Nodes first_nodes = get_voters(publish_placed_version());
     const VolumeId version_id =
         place_volume([&] { return clone_cache({"key"}).route.volume_id; }, first_nodes);
@@ -391,7 +408,9 @@ TEST_P(LossOfAllVoters, RestoresNoVersionThatHasMissedAnUnacknowledgedPublicatio
   cluster.advance_time(100ms);
   cluster.get_leader(get_root_id()).crash_daemon();
   filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
-    return envelope.request().has_publish_cache() ? FrameAction::kDrop : FrameAction::kDeliver;
+    return envelope.request().has_publish_cache() || envelope.command().has_store_tombstones()
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
   });
   ASSERT_OK(call_root(&RootClient::delete_cache, "key"));
   EXPECT_ERROR(publication.wait_for_result(), ErrorCode::kUnknownOutcome);
@@ -419,6 +438,7 @@ TEST_P(LossOfAllVoters, RestoresKeysOnceTheSilentNodesHaveLearnedOfTheirVersions
 }
 
 TEST_P(LossOfAllVoters, RestoresNoVersionOfWhichOnlyAnOutdatedReplicaReports) {
+  add_nodes();
   const Nodes nodes = get_voters(publish_placed_version());
   place_volume([&] { return clone_cache({"key"}).route.volume_id; });  // Keeps the version.
   drop_commands({nodes[0]}, &control::NodeCommand::has_update_replica);
