@@ -36,8 +36,12 @@ struct Call {
   std::optional<LogIndex> min_log_index;  // Of a read that needs no confirmation.
   Time submit_time{};                     // For the callback's own use.
   std::optional<Time> first_send_time;
-  bool is_bulk = false;   // Of a read.
-  Duration spent_time{};  // The part of its timeout that has passed before its submission.
+  bool is_bulk = false;      // Of a read.
+  Duration spent_time{};     // The part of its timeout that has passed before its submission.
+  Duration wait_duration{};  // For how long the leader may keep it, without that being a stall.
+  // If its reply is late, it is repeated on the control connection, because the data connection
+  // can stall for longer than a reader's lease.
+  bool is_duplicated = false;
 
   // The rest is set by the channel.
   CallTime time;
@@ -45,7 +49,7 @@ struct Call {
   bool has_waited = false;       // A read that was submitted while the window of reads was full.
   std::uint64_t batch_id = 0;    // Of the ReadBatch that a read is in, or 0.
   int unanswered_count = 0;      // Of the copies sent to targets. Each may still be applied.
-  Time duplicate_time = kNever;  // When to send a report on the control connection too.
+  Time duplicate_time = kNever;  // When to send it on the control connection too.
 };
 
 // Returns the bytes that a write sends, or a read asks for.
@@ -76,6 +80,12 @@ inline bool outlives_attachment(const Call& call) {
          call.request.type == RequestType::kSealByHolder ||
          call.request.type == RequestType::kRetireByHolder ||
          (call.request.type == RequestType::kWrite && call.first_send_time);
+}
+
+// Returns whether a replica only confirms that it keeps a watch, whose notice follows.
+inline bool is_interim_response(const Call& call, const ClientResponse& response) {
+  return call.request.type == RequestType::kWatch &&
+         response.has_flag(ClientResponse::kIsUnchanged);
 }
 
 // Returns whether the response comes from a replica that does not lead, or from a node without one.

@@ -20,12 +20,16 @@ class CallClock {
   explicit CallClock(Duration timeout) : timeout_(timeout) {}
 
   // Returns the time since the latest verdict, or since the channel was last idle.
-  [[nodiscard]] Duration get_stall_time(Duration now) const { return now - verdict_time_; }
+  [[nodiscard]] Duration get_stall_time(Duration now) const {
+    return std::max(now - std::max(verdict_time_, wait_end_time_), Duration::zero());
+  }
   [[nodiscard]] Duration get_answer_age(Duration now) const { return now - leader_answer_time_; }
   // Returns whether any member has answered a probe during that time.
   [[nodiscard]] bool has_member_answered() const { return member_answer_time_ > verdict_time_; }
 
   void record_first_call(Duration now) { verdict_time_ = leader_answer_time_ = now; }
+  // The group need not answer the latest call before `time`.
+  void set_wait_end_time(Duration time) { wait_end_time_ = time; }
   void record_verdict(Duration now) { verdict_time_ = now; }
   // The write was the oldest open call, and has consumed its sequence number.
   void record_write_verdict(Duration now) { write_verdict_time_ = get_time(now); }
@@ -89,6 +93,7 @@ class CallClock {
   bool was_queue_moving_ = false;       // At the latest answer of the current target.
   std::uint64_t target_count_ = 0;      // The calls of record_new_target().
   Duration verdict_time_{};
+  Duration wait_end_time_{};
   CallTime write_verdict_time_;
   CallTime read_verdict_time_;
   Duration member_answer_time_{};

@@ -36,6 +36,7 @@ void Channel::submit_call(Call call) {
     clock_.record_first_call(now);
     target_.request_probes_if_lost();
   }
+  clock_.set_wait_end_time(call.wait_duration > 0s ? now + call.wait_duration : 0s);
   call.time = clock_.get_time(now);
   if (call.spent_time > Duration::zero()) {
     call.time.start_time -= call.spent_time;
@@ -105,16 +106,16 @@ bool Channel::send_to_target(ConnectionId connection_id, const Member& target,
   calls_.record_send(*call, now);
   call->attempt = calls_.get_attempt();
   ++call->unanswered_count;
-  if (call->request.type == RequestType::kReportFiles) {
-    // The reads of the reported file could fill the link, and delay a later handshake.
+  if (call->is_duplicated) {
+    // The reads of a registered file could fill the link, and delay a later handshake.
     dispatcher_.get_links().acquire_control_connection(target.incarnation);
-    call->duplicate_time = now + client_tuning::kTickInterval;
+    call->duplicate_time = now + call->wait_duration + client_tuning::kTickInterval;
   }
   return true;
 }
 
-// A reader has one report in flight, and the data connection can stall for longer than its lease.
-void Channel::duplicate_late_report() {
+// A reader has at most two calls in flight, and the answer to the first is due before the second.
+void Channel::duplicate_late_call() {
   Call& call = *calls_.find_call(calls_.get_first_id());
   if (dispatcher_.get_runtime().get_time() < call.duplicate_time) {
     return;
@@ -188,7 +189,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
 void Channel::handle_call_reply(const Reply& reply) {
   const ClientResponse& response = reply.response;
   Call* call = calls_.find_call(response.tag.call_id);
-  if (call == nullptr) {
+  if (call == nullptr || is_interim_response(*call, response)) {
     return;
   }
   --call->unanswered_count;
@@ -405,7 +406,7 @@ void Channel::tick() {
       return;
     }
   }
-  duplicate_late_report();
+  duplicate_late_call();
   target_.check_probe_timer(now);
   reads_.check_timeouts(now);
   if (target_.start_route_lookup(now)) {

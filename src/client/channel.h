@@ -77,7 +77,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool send_to_target(ConnectionId connection_id, const Member& target, std::uint64_t call_id,
                       Time now);
 
-  void duplicate_late_report();
+  void duplicate_late_call();
   void handle_batch_reply(const Reply& reply);
   void handle_probe_response(const ClientResponse& response);
   void handle_call_reply(const Reply& reply);

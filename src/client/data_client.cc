@@ -107,7 +107,8 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
       const bool is_writer = call.request.type == RequestType::kGrant;
       const Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
                         call.request.attachment_id, *call.first_send_time,
-                        ok.response.has_flag(ClientResponse::kHasReaders)};
+                        ok.response.has_flag(ClientResponse::kHasReaders),
+                        ok.response.feature_level};
       auto session = std::make_shared<Session>(dispatcher, channel, grant, layers);
       session->start_renewal();
       return std::shared_ptr<VolumeIo>(std::move(session));

@@ -4,7 +4,6 @@
 
 #include "base/tuning.h"
 #include "client/channel.h"
-#include "client/write_watcher.h"
 
 namespace ramvol {
 
@@ -15,15 +14,13 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
       flow_(runtime, options_.flow_tuning),
       links_(runtime, flow_, *this, {}, Hello::Role::kClient),
       running_clock_(client_tuning::kMaxRunningStep),
-      read_cache_(options_.read_cache_bytes),
-      write_watcher_(std::make_unique<WriteWatcher>(*this)) {
+      read_cache_(options_.read_cache_bytes) {
   runtime_.add_poller(*this);
 }
 
 // The closures own channels, whose destructors call back into this object.
 Dispatcher::~Dispatcher() {
   runtime_.remove_poller(*this);
-  write_watcher_.reset();
   for (const std::uint64_t channel_id : std::exchange(busy_channel_ids_, {})) {
     if (Channel* channel = find_channel(channel_id); channel != nullptr) {
       channel->drop_calls();
@@ -87,16 +84,13 @@ void Dispatcher::handle_link_frame(Incarnation /*node*/, const Frame& frame) {
   if (frame.type != FrameType::kClientResponse || !response) {
     return;
   }
-  if (response->tag.channel_id == WriteWatcher::kChannelId) {
-    write_watcher_->handle_response(*response, trailer);
-  } else if (Channel* channel = find_channel(response->tag.channel_id); channel != nullptr) {
+  if (Channel* channel = find_channel(response->tag.channel_id); channel != nullptr) {
     channel->handle_response({*response, trailer, frame.payload});
   }
 }
 
 // Callbacks may add and destroy channels, so the loops here go by index and by id.
 void Dispatcher::handle_link_event(Incarnation node, LinkEvent event) {
-  write_watcher_->handle_link_event(node);
   for (std::size_t index = 0; index < busy_channel_ids_.size(); ++index) {  // NOLINT(*-convert)
     if (Channel* channel = find_channel(busy_channel_ids_[index]); channel != nullptr) {
       channel->handle_link_event(node, event);

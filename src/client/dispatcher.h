@@ -16,7 +16,6 @@
 namespace ramvol {
 
 class Channel;
-class WriteWatcher;
 
 class Dispatcher final : private Poller, private LinkListener {
  public:
@@ -30,7 +29,6 @@ class Dispatcher final : private Poller, private LinkListener {
   LinkTable& get_links() { return links_; }
   FlowController& get_flow() { return flow_; }
   ReadCache& get_read_cache() { return read_cache_; }
-  WriteWatcher& get_write_watcher() { return *write_watcher_; }
 
   // Timeouts use this time, so that a client that was paused reads its sockets before it times out.
   [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
@@ -70,7 +68,6 @@ class Dispatcher final : private Poller, private LinkListener {
   LinkTable links_;
   RunningClock running_clock_;
   ReadCache read_cache_;
-  std::unique_ptr<WriteWatcher> write_watcher_;
 
   absl::flat_hash_map<std::uint64_t, Channel*> channels_;
   absl::flat_hash_map<VolumeId, std::weak_ptr<Channel>> reader_channels_;

@@ -19,6 +19,7 @@ struct Grant {
   AttachmentId attachment_id;
   Time send_time{};  // The first transmission of the grant.
   bool has_readers = false;
+  std::uint32_t feature_level = 0;  // Of the group at that time.
 };
 
 // Returns a renewal that counts from `now`, without a callback.

@@ -4,7 +4,6 @@
 #include "base/error.h"
 #include "base/tuning.h"
 #include "client/verdict_error.h"
-#include "client/write_watcher.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -77,11 +76,6 @@ Duration Session::estimate_volume_time() {
   const Time now = dispatcher_.get_runtime().get_time();
   return is_writer() ? channel_->get_group_clock().estimate_time(now).time_since_epoch()
                      : Duration::zero();
-}
-
-void Session::watch_writes(std::uint64_t log_index, std::function<void()> callback) {
-  dispatcher_.get_write_watcher().watch_writes(channel_->get_route(), log_index,
-                                               std::move(callback));
 }
 
 Duration Session::get_remaining_time() {
@@ -167,6 +161,10 @@ void Session::handle_timer() {
 }
 
 void Session::submit_renewal(Time now) {
+  if (readers_->is_polling()) {
+    renewal_record_->record_renewal(now, *channel_);
+    return;
+  }
   Call call = create_renewal(grant_, channel_->get_group_clock(), now);
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
     if (const auto self = weak_self.lock()) {
@@ -260,7 +258,7 @@ void Session::fill_pipeline() {
                          const Call& write, const Result<Reply>& reply) {
       self->handle_write_reply(write_id, write, reply);
     };
-    call->spent_time = registration_->get_spent_time();
+    call->spent_time = readers_->get_spent_time();
     channel_->submit_call(std::move(*call));
     call.reset();
   }
@@ -270,7 +268,7 @@ void Session::handle_write_reply(std::uint64_t write_id, const Call& call,
                                  const Result<Reply>& reply) {
   in_flight_bytes_ -= call.batch.get_payload_bytes();
   if (reply) {
-    registration_->record_write_response(reply->response);
+    readers_->record_write_response(reply->response);
   }
   Result<WriteResult> result = check_verdict(channel_->get_route(), reply).map([](const Reply& ok) {
     return WriteResult{ok.response.log_index, ok.response.used_bytes};
@@ -357,7 +355,7 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     return;
   }
   call->min_log_index = min_log_index;
-  call->spent_time = is_writer() ? registration_->get_spent_time() : Duration::zero();
+  call->spent_time = is_writer() ? readers_->get_spent_time() : Duration::zero();
   ReadCache::Copy copy;
   if (is_cacheable(*call)) {
     copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);

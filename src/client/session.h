@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/layer_reader.h"
-#include "client/registration_client.h"
+#include "client/reader_session_client.h"
 #include "client/renewal.h"
 #include "wire/clocked_volume_io.h"
 
@@ -40,8 +40,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Duration get_remaining_time() override;
   Duration estimate_volume_time() override;
   [[nodiscard]] bool has_readers() const override { return has_readers_; }
-  void watch_writes(std::uint64_t log_index, std::function<void()> callback) override;
-  RegistrationIo* get_registration_io() override { return registration_.get(); }
+  ReaderSessionIo* get_reader_session_io() override { return readers_.get(); }
 
  private:
   struct PendingWrite {
@@ -81,8 +80,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Grant grant_;
   LayerReader layers_;
   bool has_readers_;
-  std::shared_ptr<RegistrationClient> registration_ =
-      std::make_shared<RegistrationClient>(dispatcher_, channel_);
+  std::shared_ptr<ReaderSessionClient> readers_ = std::make_shared<ReaderSessionClient>(
+      std::make_shared<ReaderChannel>(dispatcher_, channel_, grant_.feature_level));
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().

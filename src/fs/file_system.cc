@@ -210,7 +210,8 @@ FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, c
   transaction->is_deferred = is_deferred(caller, options_.mode);
   RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction, call_time));
   return Commit{get_tree().get_inode(transaction->inode_id).get_status(),
-                transaction->encoder.finish_frames().empty()};
+                transaction->encoder.finish_frames().empty(),
+                writer_->get_displaced_directory_id()};
 }
 
 void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>& commit,
@@ -224,8 +225,11 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
   } else if (is_deferred(caller, options_.mode)) {
     writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
-    writer_->await_last_transaction(
-        add_reader_wait(status->inode_id, bind_result(status, std::move(callback))));
+    Callback<void> completion = bind_result(status, std::move(callback));
+    if (commit->displaced_directory_id != 0) {
+      completion = add_reader_wait(commit->displaced_directory_id, std::move(completion));
+    }
+    writer_->await_last_transaction(add_reader_wait(status->inode_id, std::move(completion)));
   }
 }
 
@@ -417,6 +421,11 @@ void FileSystem::get_known_tree(FileCallback<const FileTree*> callback) {
   } else {
     confirm_tree(std::move(callback));
   }
+}
+
+void FileSystem::get_tree_since(LogIndex log_index, FileCallback<const FileTree*> callback) {
+  get_known_log_index() >= log_index ? get_known_tree(std::move(callback))
+                                     : confirm_tree(std::move(callback));
 }
 
 void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,

@@ -55,13 +55,13 @@ class FileSystem {
   // and normally needs no round trip.
   void confirm_tree(FileCallback<const FileTree*> callback);
   void get_known_tree(FileCallback<const FileTree*> callback);
+  // Like get_known_tree(), and the tree also has the write at `log_index`, which is committed.
+  void get_tree_since(LogIndex log_index, FileCallback<const FileTree*> callback);
   // Returns the log index that a reader's tree reflects.
   [[nodiscard]] std::uint64_t get_known_log_index() const { return reader_.get_log_index(); }
   VolumeChannel& get_channel() { return channel_; }
-  // See ClockedVolumeIo::watch_writes().
-  void watch_writes(std::uint64_t log_index, std::function<void()> callback) {
-    channel_.get_volume().watch_writes(log_index, std::move(callback));
-  }
+  // See JournalReader::take_unlinked_ids().
+  std::optional<std::vector<InodeId>> take_unlinked_ids() { return reader_.take_unlinked_ids(); }
 
   // A change returns the status of the inode that it created, changed, moved or unlinked.
   using ChangeCallback = FileCallback<FileStatus>;
@@ -165,6 +165,7 @@ class FileSystem {
   struct Commit {
     FileStatus status;
     bool is_empty = false;
+    InodeId displaced_directory_id = 0;
   };
   template <typename Plan>
   FileResult<Commit> commit_change(const Caller& caller, const Plan& plan, Time call_time);

@@ -74,16 +74,6 @@ std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor) {
   return text ? std::optional(file) : std::nullopt;
 }
 
-// The compiler can inline vfs_readv into its two callers.
-ReadKind find_read_kind(pid_t thread_id) {
-  const std::string stack = read_thread_file(thread_id, "stack", "notify");
-  const auto has_frame = [&](std::string_view prefix) { return stack.find(prefix) != stack.npos; };
-  if (has_frame("] vfs_readv") || has_frame("] do_readv") || has_frame("] do_preadv")) {
-    return ReadKind::kVectored;
-  }
-  return has_frame("] vfs_read") ? ReadKind::kScalar : ReadKind::kOther;
-}
-
 std::optional<bool> has_stack_frame(pid_t thread_id, std::string_view text) {
   const std::string stack = read_thread_file(thread_id, "stack", "] fuse_");
   return stack.empty() ? std::nullopt : std::optional(stack.find(text) != stack.npos);

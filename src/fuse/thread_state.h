@@ -1,5 +1,5 @@
-// What /proc shows of a caller's thread while it waits for the mount. Neither a FUSE request nor an
-// event of fanotify names its system call. These functions may run on a HelperThread.
+// What /proc shows of a caller's thread while it waits for the mount. No FUSE request names its
+// system call. These functions may run on a HelperThread.
 #pragma once
 
 #include <sys/types.h>
@@ -29,15 +29,6 @@ struct OpenFileState {
 };
 
 std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor);
-
-enum class ReadKind : std::uint8_t {
-  kOther,     // Or unknown.
-  kScalar,    // read or pread.
-  kVectored,  // readv, preadv or preadv2.
-};
-
-// Returns the call on the kernel stack of a thread that waits for fanotify. Needs CAP_SYS_ADMIN.
-ReadKind find_read_kind(pid_t thread_id);
 
 // Returns whether the kernel stack of a thread that waits for a FUSE reply contains `text`, or
 // nothing without CAP_SYS_ADMIN.

@@ -4,7 +4,7 @@
 #include "base/time.h"
 #include "ramvol/volume_io.h"
 #include "wire/layers.h"
-#include "wire/legacy_registration.h"
+#include "wire/reader_session_io.h"
 
 namespace ramvol {
 
@@ -47,13 +47,8 @@ class ClockedVolumeIo : public VolumeIo {
   virtual void read_layer_async(std::size_t layer_index, ReadRequest request,
                                 Callback<ReadResult> callback) = 0;
 
-  // Calls `callback` once, and never inside this call, when a write after `log_index` may have been
-  // applied, or else within 1 s. It is a hint: only a read shows whether the volume has changed.
-  // The callback may run after the attachment has ended.
-  virtual void watch_writes(std::uint64_t log_index, std::function<void()> callback) = 0;
-
-  // Returns null if no reader of this volume can register a file.
-  virtual RegistrationIo* get_registration_io() { return nullptr; }
+  // Returns null if this volume can have no reader sessions.
+  virtual ReaderSessionIo* get_reader_session_io() { return nullptr; }
 };
 
 }  // namespace ramvol

@@ -8,14 +8,12 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "ramvol/volume_io.h"
 #include "wire/reader_session.h"
 
 namespace ramvol {
 
 // How long a registration lasts after its last report.
 inline constexpr Duration kRegistrationDuration = 9500ms;
-inline constexpr Duration kReaderReportInterval = 400ms;
 
 inline constexpr std::size_t kMaxReportRangeCount = 512;
 inline constexpr std::size_t kMaxListedRangeCount = 4096;
@@ -84,31 +82,5 @@ struct ReaderDigest {
 
 static_assert(Record<StreamRange> && Record<ReaderReport> && Record<ReaderReportResult> &&
               Record<StreamListHeader> && Record<ReaderDigest>);
-
-// What an attachment offers for registration. No callback runs inside its call. A leader of release
-// 0.1.0 or 0.2.0 has no registrations, and each call then succeeds without an effect.
-class RegistrationIo {
- public:
-  // The log indexes of this writer's latest acknowledged writes with each ClientResponse flag.
-  struct FlaggedWrites {
-    LogIndex has_readers = 0;  // Or has_registrations.
-    LogIndex has_registrations = 0;
-    LogIndex has_registered_stream = 0;
-    LogIndex has_missing_readers = 0;
-  };
-
-  virtual ~RegistrationIo() = default;
-
-  // For a reader, one call at a time. The result is ReaderReportResult::last_write_index, or empty
-  // from an older daemon.
-  virtual void report_files(StreamRanges ranges, LogIndex current_index, bool renews_lease,
-                            Callback<std::optional<LogIndex>> callback) = 0;
-
-  [[nodiscard]] virtual FlaggedWrites get_flagged_writes() const = 0;
-  // Returns whether no reader can use a state of the stream from before the write. It waits up to
-  // 1 s for that.
-  virtual void await_readers(const ReaderQuery& query, Callback<bool> callback) = 0;
-  virtual void list_registered_streams(Callback<RegisteredStreams> callback) = 0;
-};
 
 }  // namespace ramvol

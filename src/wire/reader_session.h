@@ -40,9 +40,12 @@ struct SessionRecord {
 
   std::uint64_t reader_id = 0;
   std::uint64_t flags = 0;
-  GroupTime entry_time{};  // The leader's group time when it appended the entry.
+  // For at least this long, no leader had received a poll when the entry was appended. A new leader
+  // continues the lease and the timeout from there, so restarts do not renew a dead reader.
+  Duration silence_duration{};
 
   [[nodiscard]] bool has_flag(std::uint64_t flag) const { return (flags & flag) != 0; }
+  bool operator==(const SessionRecord&) const = default;
 };
 
 // A point in what a leader has told a reader.

@@ -1,6 +1,7 @@
 // The segments that any version left must recover warm: with the root's records, the pages, the log
 // and the attachment, and without an election. Each image is one node of a cluster of three.
 #include "images/image_files.h"
+#include "sim/cluster/registered_reader.h"
 #include "sim/scenarios/clone_scenario.h"
 #include "wire/legacy_registration.h"
 
@@ -135,10 +136,6 @@ TEST(SegmentImage, WithClonesKeepsLayersAndKeys) {
 
 constexpr std::uint64_t kRegisteredStreamId = 7;
 
-RegistrationIo& get_registration_io(const Attachment& attachment) {
-  return *attachment.get_volume_io()->get_wrapped_volume_io().get_registration_io();
-}
-
 // A volume of whose ttl 15 s have passed, but 45 s on its leader's clock, and a volume whose reader
 // holds a lease.
 void create_ttl_and_reader_images() {
@@ -155,13 +152,7 @@ void create_ttl_and_reader_images() {
   cluster.get_node(0).get_clock().set_rate(1);
 
   const Attachment reader = cluster.attach_reader(leased_id).value();
-  ASSERT_OK(reader.get_client()
-                .start_operation<std::optional<LogIndex>>([&](const auto& callback) {
-                  get_registration_io(reader).report_files(
-                      {{kRegisteredStreamId, kRegisteredStreamId}}, /*current_index=*/0,
-                      /*renews_lease=*/true, callback);
-                })
-                .wait_for_result());
+  RegisteredReader(reader, kRegisteredStreamId).renew_lease();
   cluster.advance_time(300ms);
   store_images(cluster, "leases-");
 }
@@ -188,12 +179,13 @@ void check_reader_lease(SimulatedCluster& cluster) {
   const SimulatedTime start_time = cluster.get_time();
   const Attachment writer = cluster.attach_writer(find_stored_volume(cluster, "leased")).value();
   const ReaderQuery query{kRegisteredStreamId, writer.write_bytes(6, "new").value().log_index};
-  EXPECT_EQ(get_registration_io(writer).get_flagged_writes().has_missing_readers,
-            query.write_index);
+  EXPECT_EQ(
+      writer.get_volume_io()->get_reader_session_io()->get_flagged_writes().has_missing_readers,
+      query.write_index);
   const auto has_lease_expired = [&] {
     return writer.get_client()
         .start_operation<bool>([&](const auto& callback) {
-          get_registration_io(writer).await_readers(query, callback);
+          writer.get_volume_io()->get_reader_session_io()->await_readers(query, callback);
         })
         .wait_for_result()
         .value();

@@ -15,7 +15,7 @@ def test_seeds_with_late_operations():
 
 @mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages")
 def test_reader_lease_with_a_doubled_clock_rate():
-    run_disabled_test("sim_test", "ReaderLease.DISABLED_OutlastsThePagesDespiteADoubledClockRate")
+    run_disabled_test("sim_test", "*ReaderLease.DISABLED_OutlastsThePagesDespiteADoubled*/1")
 
 
 @mark_known_issue("on a slow link, a reader that checkpoints overtake gets EIO after over 10 s")

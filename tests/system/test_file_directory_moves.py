@@ -10,6 +10,7 @@ import pytest
 
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
+from harness.processes import pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import wait_until
 
@@ -32,8 +33,9 @@ def pinned_reader(cluster, writer):
         yield mount
 
 
+@contextlib.contextmanager
 def move_directories(writer, reader, directory_count, target_count):
-    """Return the reader's path of the last directory."""
+    """Yield the reader's path of the last directory. The reader is paused until the block ends."""
     names = [str(index) for index in range(directory_count)]
     targets = [f"target-{index % target_count}" for index in range(directory_count)]
     with contextlib.ExitStack() as exit_stack:
@@ -46,23 +48,26 @@ def move_directories(writer, reader, directory_count, target_count):
         os.fsync(root)
         for name in names:
             os.stat(name, dir_fd=reader_root)
+        exit_stack.enter_context(pause_processes([reader.process]))
         for name, target in zip(names, targets):
             os.rename(name, f"{target}/{name}", src_dir_fd=root, dst_dir_fd=root)
         os.fsync(root)
-    return reader.path / targets[-1] / names[-1]
+        yield reader.path / targets[-1] / names[-1]
 
 
 def test_update_needs_few_descriptors(writer, reader):
     reader.process.rlimit(resource.RLIMIT_NOFILE, (128, 128))
-    assert move_directories(writer, reader, directory_count=2000, target_count=500).is_dir()
+    with move_directories(writer, reader, directory_count=2000, target_count=500) as path:
+        pass
+    assert path.is_dir()
 
 
 @pytest.mark.long_fault
 def test_planning_an_update_takes_linear_time(writer, pinned_reader):
     """A scan for each name takes 8 s. The helper thread starts once the plan is complete."""
-    path = move_directories(writer, pinned_reader, scale_count(40_000), target_count=1)
     process = pinned_reader.process
-    start_times, thread_ids = process.cpu_times(), {thread.id for thread in process.threads()}
+    with move_directories(writer, pinned_reader, scale_count(40_000), target_count=1) as path:
+        start_times, thread_ids = process.cpu_times(), {thread.id for thread in process.threads()}
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(path.is_dir)
         wait_until(lambda: {thread.id for thread in process.threads()} - thread_ids, "it planned")

@@ -138,6 +138,30 @@ def test_parent_is_current_while_other_threads_look_up_the_directory(writer, rea
                     assert os.stat("..", dir_fd=work).st_ino == parent_inodes[target]
 
 
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_walk_beside_an_inversion_of_two_directories_gives_no_eloop(writer, reader):
+    """The kernel refuses a lookup whose result it has as an ancestor of the parent."""
+
+    def invert_directories():
+        for outer, inner in ("ab", "ba"):
+            os.rename(writer.path / outer / inner, writer.path / inner)
+            os.rename(writer.path / outer, writer.path / inner / outer)
+            os.fsync(root)
+
+    def look_up_entry(directory, name):
+        with contextlib.suppress(FileNotFoundError):
+            os.close(os.open(name, os.O_PATH, dir_fd=directory))
+
+    (writer.path / "a/b").mkdir(parents=True)
+    with open_descriptor(writer.path) as root:
+        os.fsync(root)
+        with open_descriptor(reader.path / "a") as a, open_descriptor(reader.path / "a/b") as b:
+            lookups = [lambda: look_up_entry(a, "b"), lambda: look_up_entry(b, "a")]
+            with repeat_in_threads(*lookups * 3):
+                for _ in range(scale_count(300)):
+                    invert_directories()
+
+
 def test_cached_directory_names_follow_changes(writer, reader):
     def get_inode(path):
         try:

@@ -13,7 +13,6 @@ from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
-from harness.system_calls import close_on_exit
 from harness.waiting import FAILOVER_SECONDS, wait_until
 from test_file_page_cache import cache_file
 from test_file_registration import overwrite_file
@@ -82,15 +81,6 @@ def test_mapping_is_not_older_than_a_read_on_another_mount(cluster, writer, read
             future = executor.submit(read_mapped_data)
             time.sleep(0.2)
         assert future.result() == b"new"
-
-
-@mark_known_issue("getcwd on a reader gives the path as of the last call in that directory")
-def test_path_of_a_directory_follows_a_rename(writer, reader):
-    """The link in /proc comes from the same names as getcwd."""
-    (writer.path / "old").mkdir()
-    with close_on_exit(os.open(reader.path / "old", os.O_RDONLY)) as directory:
-        (writer.path / "old").rename(writer.path / "new")
-        assert os.readlink(f"/proc/self/fd/{directory}") == str(reader.path / "new")
 
 
 @pytest.mark.long_fault

@@ -16,33 +16,18 @@ from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import pause_processes
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, repeat_in_background
 from test_file_page_cache import map_file, send_file
-from test_file_reader_privileges import refuse_fanotify_groups
 from test_file_reader_reads import hold_write_lease
 from test_file_registration import overwrite_file
-from test_file_unlinked_inodes import fill_volume
 
 
-@pytest.fixture
-def reader_without_fanotify(cluster, writer):
-    with (
-        ThreadPoolExecutor(1, initializer=refuse_fanotify_groups) as executor,
-        contextlib.ExitStack() as exit_stack,
-    ):
-        mount = mount_volume(cluster, "files", "--read-only")
-        yield executor.submit(exit_stack.enter_context, mount).result()
-
-
-@mark_known_issue("without fanotify, sendfile on a paused reader uses the old size")
-def test_sendfile_on_a_paused_mount_reaches_the_new_end(writer, reader_without_fanotify):
+@mark_known_issue("sendfile on a reader that is paused with its watchdog uses the old size")
+def test_sendfile_without_a_watchdog_reaches_the_new_end(writer, reader):
     (writer.path / "file").write_bytes(b"old")
-    with (
-        open(reader_without_fanotify.path / "file", "rb") as file,
-        ThreadPoolExecutor(1) as executor,
-    ):
-        with pause_processes([reader_without_fanotify.process]):
+    with open(reader.path / "file", "rb") as file, ThreadPoolExecutor(1) as executor:
+        with pause_processes(reader.get_processes()):
             overwrite_file(writer.path / "file", b"oldnew")
             future = executor.submit(send_file, file, offset=3)
-            wait([future], timeout=5)  # A correct call may block until the mount continues.
+            wait([future], timeout=1)  # A correct call may block until the mount continues.
         assert future.result() == b"new"
 
 
@@ -64,19 +49,6 @@ def test_fionread_during_a_partition_has_no_old_size(start_cluster):
             overwrite_file(writer.path / "file", b"oldnew")
             with contextlib.suppress(OSError):
                 assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (6,)
-
-
-@mark_known_issue("on a full volume, a replaced file gives ESTALE to a read-only token")
-def test_replaced_file_stays_readable_with_a_read_only_token(cluster, writer):
-    (writer.path / "file").write_bytes(b"old" * MIB)
-    with (
-        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
-        open(reader.path / "file", "rb") as file,
-    ):
-        (writer.path / "temporary").write_bytes(b"new")
-        (writer.path / "temporary").rename(writer.path / "file")
-        fill_volume(writer.path / "filler")
-        assert file.read(3) == b"old"
 
 
 @pytest.mark.long_fault
@@ -117,14 +89,14 @@ def test_untraceable_write_from_non_resident_pages_is_not_late(cluster):
 
 
 @mark_known_issue("on a reader, a fault in a mapping breaks the write lease of its file")
-def test_mapping_keeps_a_write_lease(writer, reader_without_fanotify):
+def test_mapping_keeps_a_write_lease(writer, reader):
     (writer.path / "file").write_bytes(b"data")
 
     def read_mapped_file(descriptor):
         with open(descriptor, "rb", closefd=False) as file, map_file(file) as mapping:
             return read_mapping(mapping)
 
-    with hold_write_lease(reader_without_fanotify.path / "file") as (descriptor, executor):
+    with hold_write_lease(reader.path / "file") as (descriptor, executor):
         future = executor.submit(read_mapped_file, descriptor)
         wait([future], timeout=2)
         lease_type = fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
@@ -133,4 +105,4 @@ def test_mapping_keeps_a_write_lease(writer, reader_without_fanotify):
 
 @mark_known_issue("a token client that renews its lease but reports no write delays every write")
 def test_token_client_cannot_delay_every_write():
-    run_disabled_test("volume_test", "ReaderTableTest.DISABLED_TokenClientDelaysOnlyOneWrite")
+    run_disabled_test("volume_test", "SessionTableTest.DISABLED_TokenClientDelaysOnlyOneWrite")

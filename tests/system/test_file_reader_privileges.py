@@ -1,26 +1,15 @@
-"""What a reader answers wrongly if it lacks a kernel facility. Each test is expected to fail."""
+"""The permissions of directories on a reader that is mounted without root."""
 
-import contextlib
-import ctypes
-import errno
 import os
-import platform
-import struct
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.files import requires_root
-from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.waiting import repeat_in_background
 
 pytestmark = requires_root
-
-FANOTIFY_INIT_NUMBERS = {"x86_64": 300, "aarch64": 262}
-PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
-SECCOMP_RET_ERRNO, SECCOMP_RET_ALLOW = 0x50000, 0x7FFF0000
 
 # Prints how many lookups passed "closed". The fstat makes the mount look up the moved directory.
 # The callers have the lowest priority on their CPU, so they resume late after a reply.
@@ -82,32 +71,3 @@ def test_overlayfs_without_root_searches_with_the_capabilities_of_its_mounter(cl
         os.chown(writer.path / name, NOBODY, NOBODY)
     with mount_privately(cluster, NOBODY, "--read-only") as reader:
         assert run_python_as_owner(reader, OVERLAY_SOURCE) == b"data"
-
-
-def refuse_fanotify_groups():
-    """Give this thread and its children the error of a user at fs.fanotify.max_user_groups."""
-    instructions = [
-        (0x20, 0, 0, 0),  # Loads the number of the call.
-        (0x15, 0, 1, FANOTIFY_INIT_NUMBERS[platform.machine()]),  # Skips one unless it is equal.
-        (0x06, 0, 0, SECCOMP_RET_ERRNO | errno.EMFILE),
-        (0x06, 0, 0, SECCOMP_RET_ALLOW),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
-    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-    assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) == 0
-
-
-@pytest.mark.skipif(platform.machine() not in FANOTIFY_INIT_NUMBERS, reason="unknown call number")
-def test_sendfile_is_current_without_a_free_fanotify_group(cluster, writer):
-    with (
-        ThreadPoolExecutor(1, initializer=refuse_fanotify_groups) as executor,
-        contextlib.ExitStack() as exit_stack,
-        open(writer.path / "file", "wb", buffering=0) as output,
-        open(os.devnull, "wb") as sink,
-    ):
-        mount = mount_volume(cluster, "files", "--read-only")
-        reader = executor.submit(exit_stack.enter_context, mount).result()
-        with open(reader.path / "file", "rb") as file:
-            for offset in range(200):
-                output.write(b"x")
-                assert os.sendfile(sink.fileno(), file.fileno(), offset, 1) == 1

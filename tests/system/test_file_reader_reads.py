@@ -18,12 +18,13 @@ from harness.async_reads import IOSQE_ASYNC, AioContext, LinkedRing
 from harness.files import MIB, assert_errno, read_mapping, requires_root
 from harness.front_ends import mount_volume
 from harness.guest import IS_EMULATED, scale_count
-from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import pause_processes
 from harness.programs import run_command
 from harness.system_calls import close_on_exit
 from harness.waiting import FAILOVER_SECONDS, repeat_in_background, wait_until
+from test_file_registration import LEASE_SECONDS
+from test_file_unlinked_inodes import fill_volume
 
 # Prints how many reads of 1 MiB, into buffers of the given sizes, mixed two writes.
 TORN_READ_SOURCE = """
@@ -64,9 +65,7 @@ def overwrite_repeatedly(path):
     (0, "[1 << 19] * 2"),
     (0, "[100] * 1024"),
     (NOBODY, "[1 << 20]"),
-    pytest.param(NOBODY, "[100] * 1024", marks=mark_known_issue(
-        "without root, a readv that the kernel splits can mix two writes"
-    )),
+    (NOBODY, "[100] * 1024"),
 ])
 def test_read_into_unaligned_buffers_sees_one_write(cluster, writer, uid, sizes):
     source = TORN_READ_SOURCE.format(sizes=sizes, read_count=scale_count(300))
@@ -116,7 +115,7 @@ sys.stdout.buffer.write(file.read(16))
 @pytest.mark.parametrize("read_flags", [0, IOSQE_ASYNC])
 @pytest.mark.long_fault
 def test_io_uring_read_is_current_while_its_thread_is_in_read(writer, reader, read_flags):
-    """The reader is paused, so the read reaches it before any notice of the append."""
+    """The reader is paused beyond its lease, so it has no notice of the append."""
     with (
         open(writer.path / "file", "wb", buffering=0) as output,
         close_on_exit(os.open(reader.path / "file", os.O_RDONLY | os.O_NONBLOCK)) as descriptor,
@@ -166,11 +165,12 @@ def test_end_of_file_is_not_reported_without_a_majority(cluster, writer, reader)
         ThreadPoolExecutor(2) as executor,
         cluster.pause_daemons(*cluster.get_replica_nodes("files")[:2]),
     ):
+        time.sleep(LEASE_SECONDS)  # Until then no append can have been acknowledged.
         for future in [
             executor.submit(send_byte, file.fileno(), MIB),
             executor.submit(context.read_range, file.fileno(), 1, MIB),
         ]:
-            with assert_errno(errno.EIO, errno.EPERM):
+            with assert_errno(errno.EIO):
                 future.result()
 
 
@@ -194,13 +194,13 @@ def test_sendfile_of_a_deleted_file_fails_no_other_file(cluster):
         (writer.path / "fixture").write_bytes(contents)
         stale_files = []
         for index in range(10):
-            (writer.path / str(index)).write_bytes(bytes(MIB))
+            (writer.path / str(index)).write_bytes(b"data")
             stale_files.append(exit_stack.enter_context(open(reader.path / str(index), "rb")))
-        for index in range(10):
+        for index in range(10):  # Each then exceeds the share of read-only tokens.
+            with open(writer.path / str(index), "r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, 9 * MIB)
             (writer.path / str(index)).unlink()
-        with open(writer.path / "filler", "wb", buffering=0) as filler, assert_errno(errno.ENOSPC):
-            while True:
-                filler.write(bytes(MIB // 4))
+        fill_volume(writer.path / "filler")
         executor = exit_stack.enter_context(ThreadPoolExecutor(2))
         daemons = [cluster.get_daemon(name) for name in cluster.get_replica_nodes("files")]
         for stale_file in stale_files:
@@ -214,7 +214,7 @@ def test_sendfile_of_a_deleted_file_fails_no_other_file(cluster):
                     mapped = executor.submit(read_mapping, mapping)
                     time.sleep(0.02)
                 assert mapped.result() == contents
-                with assert_errno(errno.EIO, errno.EPERM, errno.ESTALE):
+                with assert_errno(errno.EIO, errno.ESTALE):
                     sent.result()
 
 
@@ -242,8 +242,6 @@ def test_read_under_a_write_lease_blocks_no_other_file(writer, reader):
         assert executor.submit((reader.path / "unrelated").read_bytes).result(20) == b"data"
 
 
-@requires_root
-@mark_known_issue("on a reader that root has mounted, the holder of a write lease cannot read")
 def test_holder_of_a_write_lease_reads_its_file(writer, reader):
     (writer.path / "file").write_bytes(b"data")
     with hold_write_lease(reader.path / "file") as (descriptor, executor):

@@ -9,17 +9,16 @@ import resource
 import struct
 import termios
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
+from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping, requires_root
 from harness.front_ends import mount_volume
 from harness.guest import EMULATION_FACTOR, requires_native_speed
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, sleep_until, wait_until
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
-from test_file_reader_privileges import refuse_fanotify_groups
 from test_file_unlinked_inodes import fill_volume
 
 LEASE_SECONDS = 1.75
@@ -220,16 +219,11 @@ def test_mapping_of_a_paused_mount_has_no_old_data(writer, reader):
         assert (first_future.result(), second_future.result()) == (b"old", b"new")
 
 
-@pytest.mark.parametrize("initializer", [None, refuse_fanotify_groups])
-def test_call_after_an_expiry_reaches_the_new_end(cluster, writer, initializer):
+@pytest.mark.parametrize("uses_sendfile", [False, True])
+def test_call_after_an_expiry_reaches_the_new_end(cluster, writer, reader, uses_sendfile):
     """The reader misses an append, and cannot reach the volume until the call has begun."""
     (writer.path / "file").write_bytes(b"old")
-    with (
-        ThreadPoolExecutor(1, initializer=initializer) as executor,
-        contextlib.ExitStack() as exit_stack,
-    ):
-        mount = mount_volume(cluster, "files", "--read-only")
-        reader = executor.submit(exit_stack.enter_context, mount).result()
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as exit_stack:
         file = exit_stack.enter_context(open(reader.path / "file", "rb"))
         copy = exit_stack.enter_context(open(writer.path / "copy", "w+b"))
         contents = os.urandom(20_000)
@@ -238,18 +232,38 @@ def test_call_after_an_expiry_reaches_the_new_end(cluster, writer, initializer):
                 overwrite_file(writer.path / "file", contents)
                 outage.enter_context(cluster.pause_daemons(*cluster.get_replica_nodes("files")))
             time.sleep(1)
-            arguments = (send_file, file) if initializer else (copy_range, file, copy)
+            arguments = (send_file, file) if uses_sendfile else (copy_range, file, copy)
             future = executor.submit(*arguments)
             time.sleep(0.2)
         assert future.result() == contents
 
 
+@requires_root
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_sendfile_on_a_paused_mount_reaches_the_new_end(writer, reader, is_cached):
+    """The watchdog raises the size, and must first drop a last page that is cached."""
+    (writer.path / "file").write_bytes(b"old")
+    with open(reader.path / "file", "rb") as file, ThreadPoolExecutor(1) as executor:
+        for contents in (b"oldnew", b"oldnewest"):
+            if is_cached:
+                assert send_file(file).startswith(b"old")
+            with pause_processes([reader.process]):
+                overwrite_file(writer.path / "file", contents)
+                future = executor.submit(send_file, file, offset=3)
+                wait([future], timeout=0.3)  # A correct call blocks until the mount continues.
+            assert future.result() == contents[3:]
+            assert file.seek(0, os.SEEK_END) == len(contents)
+
+
 def test_expiry_keeps_the_pages_of_a_deleted_file(cluster, writer):
-    (writer.path / "file").write_bytes(b"x" * MIB)
+    """The file exceeds the share of the volume that read-only tokens can keep."""
+    with open(writer.path / "file", "wb") as output:
+        output.write(b"x" * MIB)
+        os.posix_fallocate(output.fileno(), 0, os.statvfs(writer.path).f_blocks * 4096 * 5 // 8)
     with (
         mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
         open(reader.path / "file", "rb") as file,
-        map_file(file) as mapping,
+        mmap.mmap(file.fileno(), MIB, access=mmap.ACCESS_COPY) as mapping,
     ):
         (writer.path / "file").unlink()
         time.sleep(0.5)

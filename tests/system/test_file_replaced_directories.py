@@ -108,20 +108,19 @@ def test_call_relative_to_a_removed_directory_gives_enoent(writer, reader, call,
                         executor.submit(call, path, dir_fd=directory).result()
 
 
-def test_removal_of_the_parent_causes_no_second_retry(writer, reader):
-    """The kernel does not repeat fstat, so that call shows each request for a retry."""
+def test_replaced_and_removed_directory_keeps_its_status(writer, reader):
+    """The kernel does not repeat fstat, so a request for a retry would fail that call."""
     with (
         close_on_exit(os.open(reader.path / "current", os.O_RDONLY)) as directory,
         close_on_exit(os.open(reader.path / "current/child", os.O_RDONLY)),
     ):
         old_tree = exchange_directory(writer)
-        os.fstat(directory)
-        shutil.rmtree(old_tree)
-        with assert_errno(errno.ESTALE):
-            os.fstat(directory)
-        old_tree.parent.rmdir()
-        with assert_errno(errno.ENOENT):
-            os.fstat(directory)
+        assert os.fstat(directory).st_nlink == 3
+        for path in (old_tree, old_tree.parent):
+            shutil.rmtree(path)
+            assert os.fstat(directory).st_nlink == 0
+            with assert_errno(errno.ENOENT):
+                os.stat("child", dir_fd=directory)
 
 
 @mark_known_issue("a path gives ENOENT if its directory is replaced and emptied during the call")

@@ -3,19 +3,20 @@
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
 import shutil
 import stat
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.files import MIB, WRITER_MODES, assert_errno
+from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping
 from harness.forked_calls import repeat_in_processes
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
-from harness.known_issues import mark_known_issue, run_disabled_test
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import close_on_exit
 from harness.waiting import repeat_in_background, wait_until
@@ -34,6 +35,11 @@ def reuse_space(directory):
     for _ in range(6):
         (directory / "temporary").write_bytes(bytes(VOLUME_BYTES // 4))
         (directory / "temporary").unlink()
+
+
+def save_changes(writer):
+    with close_on_exit(os.open(writer.path, os.O_RDONLY)) as root:
+        os.fsync(root)
 
 
 def fill_volume(path):
@@ -116,8 +122,9 @@ def test_reader_finds_a_path_whose_replaced_files_are_deleted_at_once(writer, re
         (writer.path / "temporary").write_bytes(bytes(16384))
         (writer.path / "temporary").rename(writer.path / "file")
 
+    # The space of two files and a half, and of the one that the reader holds throughout.
     with open(writer.path / "filler", "wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, (os.statvfs(writer.path).f_bavail - 10) * 4096)
+        os.posix_fallocate(filler.fileno(), 0, (os.statvfs(writer.path).f_bavail - 14) * 4096)
     replace_file()
     with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as looked_up_file:
         with repeat_in_background(replace_file, interval=0):
@@ -125,7 +132,7 @@ def test_reader_finds_a_path_whose_replaced_files_are_deleted_at_once(writer, re
                 assert (reader.path / "file").stat().st_size == 16384
         for _ in range(3):
             replace_file()
-        # The second request of a stat(), after the deletion of the file that its lookup found.
+        # The second request of a stat(), after the unlink of the file that its lookup found.
         status = os.fstat(looked_up_file)
         assert (status.st_size, status.st_nlink) == (16384, 0)
 
@@ -162,6 +169,7 @@ def test_open_file_of_a_reader_keeps_its_space_until_it_is_closed(writer, reader
     allocate_file(writer.path / "file")
 
 
+@pytest.mark.long_fault
 def test_open_file_survives_a_new_writer_a_new_leader_and_a_pause(cluster, writer, reader):
     (writer.path / "file").write_bytes(b"data")
     with open(reader.path / "file", "rb") as file:
@@ -195,7 +203,6 @@ def test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader(cluster, write
         future.result()
 
 
-@mark_known_issue("two dead readers can cause ENOSPC after a stall of the leader")
 def test_two_dead_readers_cause_no_enospc_after_a_stall_of_the_leader(cluster, writer, reader):
     (writer.path / "other").touch()
     with (
@@ -207,7 +214,19 @@ def test_two_dead_readers_cause_no_enospc_after_a_stall_of_the_leader(cluster, w
         test_dead_reader_causes_no_enospc_after_a_stall_of_the_leader(cluster, writer, reader)
 
 
-def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writer):
+def test_replaced_file_stays_readable_with_a_read_only_token(cluster, writer):
+    (writer.path / "file").write_bytes(b"old" * MIB)
+    with (
+        mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
+        open(reader.path / "file", "rb") as file,
+    ):
+        (writer.path / "temporary").write_bytes(b"new")
+        (writer.path / "temporary").rename(writer.path / "file")
+        fill_volume(writer.path / "filler")
+        assert file.read(3) == b"old"
+
+
+def test_file_beyond_the_share_of_read_only_tokens_is_deleted_only_to_avoid_enospc(cluster, writer):
     allocate_file(writer.path / "file")
     with (
         mount_volume(cluster.use_token("files", "--read-only"), "files", "--read-only") as reader,
@@ -219,6 +238,7 @@ def test_file_of_a_read_only_token_is_deleted_only_to_avoid_enospc(cluster, writ
         allocate_file(writer.path / "file")
 
 
+@pytest.mark.long_fault
 def test_missing_reader_does_not_expose_the_file_of_a_token(cluster, writer, reader):
     """A new leader does not know the files of the dead reader, so no orphan is surely closed."""
     allocate_file(writer.path / "closed")
@@ -238,7 +258,6 @@ def test_missing_reader_does_not_expose_the_file_of_a_token(cluster, writer, rea
         assert file.read() == b"data"
 
 
-@mark_known_issue("a reader's O_PATH descriptor does not keep an unlinked file")
 def test_o_path_on_a_reader_keeps_an_unlinked_file(writer, reader):
     (writer.path / "file").write_bytes(b"data")
     with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as file:
@@ -287,7 +306,6 @@ def test_exchanged_directory_always_exists(writer, reader):
                 (reader.path / "current").stat()
 
 
-@mark_known_issue("a late open does not keep a file whose space is needed within 50 ms")
 def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
     allocate_file(writer.path / "file")
     open(reader.path / "file", "rb").close()  # The leader then knows of the reader.
@@ -302,7 +320,6 @@ def test_file_that_is_opened_just_after_a_list_is_kept(writer, reader):
             assert file.read(4) == b"data"
 
 
-@mark_known_issue("on a reader, a removed directory gives ENOENT after a subdirectory has moved")
 def test_removed_directory_has_a_status_after_a_subdirectory_has_moved(writer, reader):
     (writer.path / "parent/child").mkdir(parents=True)
     with (
@@ -315,9 +332,7 @@ def test_removed_directory_has_a_status_after_a_subdirectory_has_moved(writer, r
         assert os.fstat(parent).st_nlink == 0
 
 
-@pytest.mark.parametrize("is_child_open", [False, pytest.param(True, marks=mark_known_issue(
-    "on a reader, a removed directory gives ENOENT while a former subdirectory is in use"
-))])
+@pytest.mark.parametrize("is_child_open", [False, True])
 def test_removed_directory_has_a_status_and_no_entries(writer, reader, is_child_open):
     (writer.path / "top/parent/child").mkdir(parents=True)
     (reader.path / "top/parent/child").stat()
@@ -335,30 +350,91 @@ def test_removed_directory_has_a_status_and_no_entries(writer, reader, is_child_
             reuse_space(writer.path)
 
 
-@pytest.mark.parametrize("is_reclaimed", [True, pytest.param(False, marks=mark_known_issue(
-    "on a reader, `..` of a moved and then removed directory can be its earlier parent"
-))])
+@pytest.mark.parametrize("is_reclaimed", [False, True])
+@pytest.mark.parametrize("mount_options", [(), ("--async",)], ids="".join)
 def test_removed_directory_has_no_earlier_parent(writer, reader, is_reclaimed):
     for name in ("old/moved", "old/unmoved", "new"):
         (writer.path / name).mkdir(parents=True)
+    save_changes(writer)
     with (
         close_on_exit(os.open(reader.path / "old/moved", os.O_RDONLY)) as moved,
         close_on_exit(os.open(reader.path / "old/unmoved", os.O_RDONLY)) as unmoved,
     ):
         (writer.path / "old/moved").rename(writer.path / "new/moved").rmdir()
         (writer.path / "old/unmoved").rmdir()
+        save_changes(writer)
         if is_reclaimed:
             reuse_space(writer.path)
         assert os.stat("..", dir_fd=unmoved).st_ino == (writer.path / "old").stat().st_ino
-        try:
-            assert os.stat("..", dir_fd=moved).st_ino == (writer.path / "new").stat().st_ino
-        except OSError as error:
-            assert error.errno in (errno.ENOENT, errno.ESTALE)
+        assert os.stat("..", dir_fd=moved).st_ino == (writer.path / "new").stat().st_ino
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_removed_directory_leads_to_removed_parents_that_the_reader_never_saw(writer, reader):
+    (writer.path / "moved").mkdir()
+    save_changes(writer)
+    with close_on_exit(os.open(reader.path / "moved", os.O_RDONLY)) as moved:
+        with pause_processes([reader.process]):
+            (writer.path / "outer/inner").mkdir(parents=True)
+            expected_ids = [(writer.path / name).stat().st_ino for name in ("outer/inner", "outer")]
+            (writer.path / "moved").rename(writer.path / "outer/inner/moved")
+            shutil.rmtree(writer.path / "outer")
+        save_changes(writer)
+        fill_volume(writer.path / "filler")
+        assert [os.stat(path, dir_fd=moved).st_ino for path in ("..", "../..")] == expected_ids
+        assert os.path.samestat(os.stat("../../..", dir_fd=moved), reader.path.stat())
+
+
+def test_path_of_a_directory_follows_a_rename(writer, reader):
+    """The link in /proc comes from the same names as getcwd."""
+    (writer.path / "old").mkdir()
+    with close_on_exit(os.open(reader.path / "old", os.O_RDONLY)) as directory:
+        (writer.path / "old").rename(writer.path / "new")
+        assert os.readlink(f"/proc/self/fd/{directory}") == str(reader.path / "new")
+
+
+def test_working_directory_follows_each_move_and_its_removal(writer, reader):
+    """getcwd sends no request, so the writer waits for the reader's kernel."""
+    (writer.path / "0/work").mkdir(parents=True)
+    with contextlib.chdir(reader.path / "0/work"):
+        for index in range(1, scale_count(100)):
+            if index % 2 == 0:
+                (writer.path / str(index - 1)).rename(writer.path / str(index))
+            else:
+                (writer.path / str(index)).mkdir()
+                (writer.path / f"{index - 1}/work").rename(writer.path / f"{index}/work")
+            assert os.getcwd() == str(reader.path / f"{index}/work")
+        (writer.path / "empty").mkdir()
+        (writer.path / "empty").rename(writer.path / f"{index}/work")
+        with assert_errno(errno.ENOENT):
+            os.getcwd()
+
+
+@pytest.mark.parametrize("use", ["stat", "mapping", "update", "removed_parent", "old_name"])
+def test_cached_names_on_a_reader_keep_no_space(writer, reader, use):
+    """The reader's kernel keeps an inode for as long as it caches one of its names."""
+    path, reader_path = (mount.path / "parent/file" for mount in (writer, reader))
+    path.parent.mkdir()
+    allocate_file(path)
+    with close_on_exit(os.open(reader_path.parent, os.O_RDONLY)):
+        with open(reader_path, "rb") as file:
+            if use == "mapping":
+                with mmap.mmap(file.fileno(), 4, access=mmap.ACCESS_COPY) as mapping:
+                    assert read_mapping(mapping) == b"data"
+            elif use == "update":
+                os.truncate(path, path.stat().st_size + 1)
+            elif use == "removed_parent":
+                shutil.rmtree(path.parent)
+                assert file.read(4) == b"data"
+        if use == "old_name":
+            path = path.rename(writer.path / "renamed")
+        path.unlink(missing_ok=True)
+        allocate_file(writer.path / "next")
 
 
 @contextlib.contextmanager
 def open_every_second_file(writer, reader, contents):
-    """Their ids need more ranges than a report has. Yields all paths, and the open files."""
+    """Yield all paths, and the open files. Their ids form 700 ranges."""
     paths = [writer.path / str(index) for index in range(1400)]
     for path in paths:
         path.write_bytes(contents)
@@ -397,7 +473,6 @@ def test_reader_with_many_open_files_keeps_one_before_it_learns_of_the_unlink(wr
         assert file.read(4) == b"data"
 
 
-@mark_known_issue("a reader with over 512 open files can keep the space of closed ones")
 def test_reader_with_many_open_files_causes_no_enospc(writer, reader):
     with open_every_second_file(writer, reader, bytes(8192)) as (paths, _):
         free_bytes = os.statvfs(writer.path).f_bavail * 4096
@@ -407,17 +482,15 @@ def test_reader_with_many_open_files_causes_no_enospc(writer, reader):
             os.posix_fallocate(file.fileno(), 0, free_bytes + 650 * 8192)
 
 
-@mark_known_issue("readers with over 4,096 open files together can keep the space of closed ones")
-def test_many_readers_pin_no_closed_file():
-    run_disabled_test("volume_test", "ReaderTableTest.DISABLED_ManyReadersPinNoOtherStream")
-
-
-@mark_known_issue("on a full volume, a replaced file gives ESTALE to a reader that was silent")
+@pytest.mark.long_fault
 def test_open_file_survives_a_pause_on_a_full_volume(writer, reader):
+    """The last change waits for the reader, which alone knows whether it still has the file."""
     (writer.path / "file").write_bytes(b"x" * MIB)
-    with open(reader.path / "file", "rb") as file:
+    with open(reader.path / "file", "rb") as file, ThreadPoolExecutor(1) as executor:
         (writer.path / "file").unlink()
         with pause_processes(reader.get_processes()):
             time.sleep(2)
-            fill_volume(writer.path / "filler")
+            future = executor.submit(fill_volume, writer.path / "filler")
+            wait([future], timeout=3)
+        future.result()
         assert file.read(1) == b"x"

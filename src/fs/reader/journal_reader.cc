@@ -171,6 +171,7 @@ Result<bool> JournalReader::restart_load(const Superblock& superblock) {
 void JournalReader::start_load(const Superblock& superblock) {
   mark_rare_branch("fs.reader_loads_checkpoint");
   state_ = {.superblock = superblock};
+  unlinked_ids_.reset();
   is_loading_ = true;
   is_journal_retired_ = false;
   window_bytes_ =
@@ -245,7 +246,9 @@ Result<bool> JournalReader::apply_window(const ActiveRead& read, const ReadResul
 
   Bytes tail = result.data.subspan(read.header_bytes, window.length)
                    .subspan(state_.journal_bytes - window.offset);
-  const Status status = state_.tree.apply_frames(tail, {.version = result.log_index});
+  const Status status = state_.tree.apply_frames(
+      tail,
+      {.version = result.log_index, .unlinked_ids = unlinked_ids_ ? &*unlinked_ids_ : nullptr});
   state_.journal_bytes = window.offset + window.length - tail.size();
   if (status == Status::kTruncated) {
     window_bytes_ = window.length * kWindowGrowthFactor;

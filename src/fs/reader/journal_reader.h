@@ -40,6 +40,12 @@ class JournalReader {
   // Returns whether the tree is final. fetch() then needs no round trip for an empty range.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
+  // Returns the inodes that have lost a name since the last call, or nothing if that is not known.
+  // Call it only while is_current().
+  std::optional<std::vector<InodeId>> take_unlinked_ids() {
+    return std::exchange(unlinked_ids_, std::vector<InodeId>());
+  }
+
   // The reader must not be used afterwards.
   JournalState take_state() { return std::move(state_); }
 
@@ -82,6 +88,7 @@ class JournalReader {
   VolumeChannel& channel_;
   JournalState state_;
   std::deque<Request> waiting_requests_;
+  std::optional<std::vector<InodeId>> unlinked_ids_;
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
   std::size_t active_read_count_ = 0;
   std::size_t load_count_ = 0;  // Since requests last completed or failed.

@@ -185,7 +185,7 @@ bool FileTree::apply_record(RecordType type, Bytes body, RecordOrigin origin) {
           body, [&](const auto& record, auto name) { return add_entry(record, name, version); });
     case RecordType::kRemoveEntry:
       return decode_and_apply<InodeId>(body, [&](InodeId parent_id, auto name) {
-        return remove_entry(parent_id, name, version);
+        return remove_entry(parent_id, name, origin);
       });
     case RecordType::kAddPages:
     case RecordType::kRemovePages:
@@ -319,7 +319,7 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
   return true;
 }
 
-bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version) {
+bool FileTree::remove_entry(InodeId parent_id, std::string_view name, RecordOrigin origin) {
   Inode* parent = find_mutable_inode(parent_id);
   if (parent == nullptr || !parent->directory) {
     return false;
@@ -335,7 +335,10 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, std::uint6
   if (inode.directory) {
     inode.directory->last_parent_id = parent_id;
     --directory.subdirectory_count;
-    directory.subdirectory_version = subdirectory_version_ = version;
+    directory.subdirectory_version = subdirectory_version_ = origin.version;
+  }
+  if (origin.unlinked_ids != nullptr) {
+    origin.unlinked_ids->push_back(inode.get_id());
   }
   inode.parent_ids.erase(std::ranges::find(inode.parent_ids, parent_id));
   if (inode.is_orphan()) {

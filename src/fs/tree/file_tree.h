@@ -85,8 +85,9 @@ struct DeletedInode : FileStatus {
 };
 
 struct RecordOrigin {
-  std::uint64_t version = 0;     // For the inodes that the records change.
-  LayerDepth depth = kOwnDepth;  // Of the volume whose journal has the records.
+  std::uint64_t version = 0;                     // For the inodes that the records change.
+  LayerDepth depth = kOwnDepth;                  // Of the volume whose journal has the records.
+  std::vector<InodeId>* unlinked_ids = nullptr;  // Gets each inode that loses a name, unless null.
 };
 
 class FileTree {
@@ -150,7 +151,7 @@ class FileTree {
   bool update_inode(const InodeAttributes& attributes, std::uint64_t version);
   bool delete_inode(InodeId inode_id);
   bool add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version);
-  bool remove_entry(InodeId parent_id, std::string_view name, std::uint64_t version);
+  bool remove_entry(InodeId parent_id, std::string_view name, RecordOrigin origin);
   bool change_pages(const PageRecord& record, bool is_addition, RecordOrigin origin);
   bool set_unlink_time(const UnlinkTimeRecord& record);
   bool change_extended_attribute(InodeId inode_id, std::string_view text, bool is_addition);

@@ -203,7 +203,7 @@ FileResult<void> JournalWriter::reclaim_space(const Transaction& transaction, Ti
       !fits_beside(get_used_size())) {
     mark_rare_branch("fs.no_space");
     const bool may_fit = fits_beside(get_size_with_orphans(InodeUse::kReferenced)) &&
-                         orphan_readers_.get_confirmation_time() < call_time;
+                         !orphan_readers_.are_holds_confirmed(call_time);
     return tl::unexpected(may_fit ? EAGAIN : ENOSPC);
   }
   while (!get_budget_after(transaction).is_within_quota(adds_data)) {
@@ -254,14 +254,32 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
     first_batched_inode_id_ = get_tree().get_next_inode_id();
   }
   const Bytes records = frames.subspan(sizeof(FrameHeader));
-  RAMVOL_CHECK(state_.tree.apply_records(records, {.version = last_sequence_}), "inode_id={}",
-               transaction.inode_id);
+  RAMVOL_CHECK(state_.tree.apply_records(
+                   records, {.version = last_sequence_, .unlinked_ids = &unlinked_ids_}),
+               "inode_id={}", transaction.inode_id);
+  add_directory_barriers(transaction);
   cache_hole(transaction, old_size);
   checkpointer_.finish_change(records, max_added_bytes);
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
     orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
   }
   update_usage_record();
+}
+
+// A reader's getcwd() uses the names of directories without a request. No reader can know a
+// directory that was created in the same batch.
+void JournalWriter::add_directory_barriers(const Transaction& transaction) {
+  displaced_directory_id_ = 0;
+  for (const InodeId inode_id : unlinked_ids_) {
+    if (get_tree().get_inode(inode_id).directory && inode_id < first_batched_inode_id_) {
+      barrier_.add_change(last_sequence_, inode_id, /*is_visible_to_leader=*/false,
+                          transaction.is_deferred);
+      if (inode_id != transaction.inode_id) {
+        displaced_directory_id_ = inode_id;
+      }
+    }
+  }
+  unlinked_ids_.clear();
 }
 
 TreeSize JournalWriter::get_size_with_orphans(InodeUse min_use) {
@@ -282,7 +300,7 @@ TreeSize JournalWriter::get_used_size() {
 TreeSize JournalWriter::add_pinned_orphans(TreeSize size) const {
   for (const auto& [inode_id, use] : orphan_readers_.get_uses()) {
     const Inode* inode = get_tree().find_inode(inode_id);
-    if (inode != nullptr && use == ReaderUse::kOpen &&
+    if (inode != nullptr && use == ReaderUse::kHeld &&
         options_.get_inode_use(inode_id) == InodeUse::kUnused) {
       size.add_inode(*inode);
     }

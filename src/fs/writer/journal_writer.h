@@ -28,6 +28,8 @@ class JournalWriter {
   // Fails with ENOSPC, or with EAGAIN if that depends on the files that readers have had open since
   // `call_time`. It then applies nothing of `transaction`.
   FileResult<void> commit_transaction(Transaction& transaction, Time call_time);
+  // Returns a directory other than its subject from which the last transaction took a name, or 0.
+  [[nodiscard]] InodeId get_displaced_directory_id() const { return displaced_directory_id_; }
   // For a retry after EAGAIN.
   void await_orphan_check(Callback<void> callback) {
     orphan_readers_.await_check(std::move(callback));
@@ -99,6 +101,7 @@ class JournalWriter {
   TreeSize get_size_with_orphans(InodeUse min_use);
   bool delete_oldest_orphan(InodeId excluded_id);
   void delete_orphan(InodeId inode_id);
+  void add_directory_barriers(const Transaction& transaction);
   void add_to_pipeline(Transaction& transaction, Bytes frames);
   void cache_hole(const Transaction& transaction, std::uint64_t old_size);
   void update_usage_record();
@@ -121,6 +124,8 @@ class JournalWriter {
   // The last frames of that batch, if each only updates one inode.
   absl::btree_map<InodeId, std::uint64_t> update_offsets_;
   std::uint64_t update_epoch_ = 0;
+  InodeId displaced_directory_id_ = 0;
+  std::vector<InodeId> unlinked_ids_;        // Of the transaction that is being applied.
   std::optional<UsageRecord> usage_record_;  // The last one that this writer has written.
   std::optional<Error> failure_;
   bool has_changes_ = false;

@@ -1,5 +1,5 @@
-// Chooses which orphans a writer deletes. An orphan stays until its space is needed, because
-// readers register only regular files, and older releases nothing.
+// Chooses which orphans a writer deletes. An orphan that no reader holds still stays until its
+// space is needed, because a reader may have lost its session, or may have none.
 //
 // Every mount loads the metadata of all orphans, so their number is bounded too: of those that are
 // older than the grace period, only the largest max_old_orphan_count stay. Programs and libraries,

@@ -3,10 +3,14 @@
 namespace ramvol {
 namespace {
 
-// The time that a reader is given from a lookup to its report, and from a close to its report.
-constexpr Duration kReportDelay = 50ms;
-// Between lists for which no change waits.
+// Between lists for which a change waits, unless there is a new orphan to ask about.
+constexpr Duration kUrgentListInterval = 10ms;
 constexpr Duration kBackgroundListInterval = 500ms;
+// A reader's call in progress, such as a stat(), holds its inode too. So a change fails for lack of
+// space only if the holds outlast it by this much.
+constexpr Duration kHoldGracePeriod = 100ms;
+// Readers with a read-only token can keep orphans of up to this part of the volume's size.
+constexpr std::uint64_t kTokenHoldDivisor = 2;
 
 }  // namespace
 
@@ -15,10 +19,10 @@ OrphanReaders::OrphanReaders(VolumeChannel& channel, BatchPipeline& pipeline, co
     : channel_(channel),
       pipeline_(pipeline),
       tree_(tree),
-      registration_io_(may_have_readers ? channel.get_volume().get_registration_io() : nullptr) {}
+      session_io_(may_have_readers ? channel.get_volume().get_reader_session_io() : nullptr) {}
 
 void OrphanReaders::add_orphan(InodeId inode_id) {
-  if (registration_io_ != nullptr) {
+  if (session_io_ != nullptr) {
     unchecked_orphans_.push_back({inode_id, std::max(pipeline_.get_last_sequence(),
                                                      pipeline_.get_acknowledged_sequence() + 1)});
     unchecked_ids_.insert(inode_id);
@@ -33,11 +37,15 @@ ReaderUse OrphanReaders::get_use(InodeId inode_id) const {
   return entry == uses_.end() ? ReaderUse::kUnused : entry->second;
 }
 
+bool OrphanReaders::are_holds_confirmed(Time call_time) const {
+  return confirmation_time_ - kHoldGracePeriod >= call_time;
+}
+
 bool OrphanReaders::is_list_outdated(Time call_time) const {
-  return registration_io_ != nullptr && !tree_.get_orphan_ids().empty() &&
-         registration_io_->get_flagged_writes().has_readers >=
+  return session_io_ != nullptr && !tree_.get_orphan_ids().empty() &&
+         session_io_->get_flagged_writes().has_readers >=
              std::max<LogIndex>(pipeline_.get_log_index(), 1) &&
-         list_time_ < std::min(call_time, channel_.get_time() - kReportDelay);
+         list_time_ < call_time && list_expiry_time_ < channel_.get_time();
 }
 
 void OrphanReaders::await_check(Callback<void> callback) {
@@ -60,8 +68,11 @@ Time OrphanReaders::poll() {
   if (now >= get_request_time()) {
     has_request_ = true;
     last_request_time_ = now;
-    registration_io_->list_registered_streams(channel_.guard_callback<RegisteredStreams>(
-        std::bind_front(&OrphanReaders::handle_list, this)));
+    // A list is complete for the earlier writers' orphans only if its index is not 0.
+    last_query_ = {.write_index = std::max<LogIndex>(pipeline_.get_log_index(), 1),
+                   .is_urgent = callbacks_.empty() ? 0U : 1U};
+    session_io_->list_holds(last_query_, channel_.guard_callback<ReaderHolds>(
+                                             std::bind_front(&OrphanReaders::handle_list, this)));
     return now;
   }
   return get_request_time();
@@ -72,70 +83,94 @@ void OrphanReaders::record_stored_orphans(Time now) {
   for (; stored_count_ < unchecked_orphans_.size() &&
          unchecked_orphans_[stored_count_].sequence <= pipeline_.get_acknowledged_sequence();
        ++stored_count_) {
+    unchecked_orphans_[stored_count_].log_index = pipeline_.get_log_index();
     unchecked_orphans_[stored_count_].store_time = now;
   }
   if (stored_count_ > previous_count &&
-      registration_io_->get_flagged_writes().has_readers < pipeline_.get_log_index()) {
-    remove_unchecked_orphans(now);
+      session_io_->get_flagged_writes().has_readers < pipeline_.get_log_index()) {
+    take_checked_orphans(pipeline_.get_log_index(), kNever);
     run_callbacks({});
   }
 }
 
-void OrphanReaders::remove_unchecked_orphans(Time max_store_time) {
-  for (; stored_count_ > 0 && unchecked_orphans_.front().store_time <= max_store_time;
+std::vector<InodeId> OrphanReaders::take_checked_orphans(LogIndex passed_index,
+                                                         Time max_store_time) {
+  std::vector<InodeId> inode_ids;
+  for (; stored_count_ > 0 && unchecked_orphans_.front().log_index <= passed_index &&
+         unchecked_orphans_.front().store_time <= max_store_time;
        --stored_count_) {
-    unchecked_ids_.erase(unchecked_orphans_.front().inode_id);
+    unchecked_ids_.erase(inode_ids.emplace_back(unchecked_orphans_.front().inode_id));
     unchecked_orphans_.pop_front();
   }
+  return inode_ids;
 }
 
 Time OrphanReaders::get_request_time() const {
   if (has_request_) {
     return kNever;
   }
-  const Time time =
-      last_request_time_ + (callbacks_.empty() ? kBackgroundListInterval : kReportDelay);
-  if (!callbacks_.empty() && (unchecked_orphans_.empty() || is_list_outdated(kNever))) {
-    return time;  // The orphans that have been checked may be enough.
+  if (callbacks_.empty()) {
+    return stored_count_ > 0 || !uses_.empty() ? last_request_time_ + kBackgroundListInterval
+                                               : kNever;
   }
-  if (stored_count_ > 0) {
-    const Time check_time = unchecked_orphans_.front().store_time + kReportDelay;
-    return callbacks_.empty() ? std::max(time, check_time) : check_time;
+  if (stored_count_ == 0 && !unchecked_orphans_.empty() && uses_.empty() &&
+      !is_list_outdated(kNever)) {
+    return kNever;  // Only the unlinks that are not stored yet can give space.
   }
-  return uses_.empty() ? kNever : time;
+  const bool is_new_question =
+      last_query_.is_urgent == 0 ||
+      (stored_count_ > 0 && unchecked_orphans_.front().log_index > last_query_.write_index);
+  return last_request_time_ + (is_new_question ? Duration::zero() : kUrgentListInterval);
 }
 
-void OrphanReaders::handle_list(const Result<RegisteredStreams>& streams) {
+void OrphanReaders::handle_list(const Result<ReaderHolds>& holds) {
   has_request_ = false;
-  if (!streams) {
-    channel_.record_error(streams.error());
-    run_callbacks(tl::unexpected(streams.error()));
+  if (!holds) {
+    channel_.record_error(holds.error());
+    run_callbacks(tl::unexpected(holds.error()));
     return;
   }
-  remove_unchecked_orphans(last_request_time_ - kReportDelay);
   list_time_ = last_request_time_;
-  confirmation_time_ = last_request_time_ - streams->max_report_age - kReportDelay;
-  // The leader's clock omits its stalls. So an age that has grown can be too low for a dead reader.
-  if (std::exchange(max_report_age_, streams->max_report_age) < streams->max_report_age) {
-    confirmation_time_ -= kReaderLeaseDuration;
-  }
-  uses_.clear();
-  const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();
-  if (streams->is_incomplete) {
-    for (const InodeId inode_id : orphan_ids) {
+  list_expiry_time_ = holds->expiry_time;
+  confirmation_time_ = holds->confirmation_time;
+  const std::vector<InodeId> checked_ids =
+      take_checked_orphans(holds->passed_index, holds->max_store_time);
+  // A new leader lacks the holds of the sessions that have not reported to it.
+  if (holds->passed_index > 0 && holds->has_unknown_holds) {
+    for (auto& [inode_id, use] : uses_) {
+      use = ReaderUse::kUnknown;
+    }
+    for (const InodeId inode_id : checked_ids) {
       uses_[inode_id] = ReaderUse::kUnknown;
     }
+  } else if (holds->passed_index > 0) {
+    uses_.clear();
   }
-  for (const StreamRange& range : streams->all_ranges) {
+  add_uses(*holds);
+  run_callbacks({});
+}
+
+void OrphanReaders::add_uses(const ReaderHolds& holds) {
+  const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();
+  absl::btree_map<InodeId, HoldKind> kinds;
+  for (const ReaderHolds::Range& range : holds.ranges) {
     for (auto id = orphan_ids.lower_bound(range.first_id);
          id != orphan_ids.end() && *id <= range.last_id; ++id) {
       if (!tree_.get_inode(*id).is_unnamed()) {
-        uses_[*id] =
-            contains_stream(streams->pinned_ranges, *id) ? ReaderUse::kOpen : ReaderUse::kRevocable;
+        kinds[*id] = std::max(kinds[*id], range.kind);
       }
     }
   }
-  run_callbacks({});
+  std::uint64_t free_token_pages = channel_.get_info().size_bytes / kPageSize / kTokenHoldDivisor;
+  for (const auto& [inode_id, kind] : kinds) {
+    // One page stands for the metadata of the inode.
+    const std::uint64_t page_count = tree_.get_inode(inode_id).pages.get_page_count() + 1;
+    const bool is_token_hold = kind == HoldKind::kToken && page_count <= free_token_pages;
+    free_token_pages -= is_token_hold ? page_count : 0;
+    ReaderUse& use = uses_[inode_id];
+    use = std::max(
+        use, kind == HoldKind::kPinned || is_token_hold ? ReaderUse::kHeld : ReaderUse::kRevocable);
+  }
 }
 
 void OrphanReaders::run_callbacks(const Result<void>& result) {

@@ -1,9 +1,7 @@
-// Finds out which orphans a reader has open (wire/legacy_registration.h), so that the writer keeps
-// them.
+// Finds out which orphans the readers hold (wire/reader_session.h), so that the writer keeps them.
 //
-// A new orphan is unchecked until its unlink is stored. If the volume has readers, it stays so
-// until the leader has listed their files, a little later: an open can follow a lookup from before
-// the unlink.
+// A new orphan is unchecked until its unlink is stored, and every session has passed that unlink.
+// No reader can get a reference to it after that.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -18,9 +16,9 @@ namespace ramvol {
 
 enum class ReaderUse : std::uint8_t {
   kUnused,
-  kUnknown,    // The list was incomplete.
-  kRevocable,  // Open only on readers that must not cause ENOSPC. See RegisteredStreams.
-  kOpen,
+  kUnknown,    // A session has timed out before it passed the unlink.
+  kRevocable,  // Held only by readers that must not cause ENOSPC.
+  kHeld,
   kUnchecked,
 };
 
@@ -36,9 +34,9 @@ class OrphanReaders {
   [[nodiscard]] bool has_unchecked_orphans() const { return !unchecked_orphans_.empty(); }
   // Returns the orphans that were not kUnused in the last list.
   [[nodiscard]] const absl::btree_map<InodeId, ReaderUse>& get_uses() const { return uses_; }
-  // Returns a time at which each orphan with kOpen was still open on a running reader.
-  [[nodiscard]] Time get_confirmation_time() const { return confirmation_time_; }
-  // Returns whether a slow open may have registered an unused orphan before `call_time`.
+  // Returns whether a running reader held each orphan with kHeld well after `call_time`.
+  [[nodiscard]] bool are_holds_confirmed(Time call_time) const;
+  // Returns whether a reader without a session may have opened an unused orphan before `call_time`.
   [[nodiscard]] bool is_list_outdated(Time call_time) const;
 
   // Calls `callback` once the uses may have changed, and never inside this call.
@@ -50,27 +48,30 @@ class OrphanReaders {
   struct UncheckedOrphan {
     InodeId inode_id = 0;
     std::uint64_t sequence = 0;
+    LogIndex log_index = 0;  // Not before its unlink, once that is stored.
     Time store_time = kNever;
   };
 
   void record_stored_orphans(Time now);
-  void remove_unchecked_orphans(Time max_store_time);
+  std::vector<InodeId> take_checked_orphans(LogIndex passed_index, Time max_store_time);
   [[nodiscard]] Time get_request_time() const;
-  void handle_list(const Result<RegisteredStreams>& streams);
+  void handle_list(const Result<ReaderHolds>& holds);
+  void add_uses(const ReaderHolds& holds);
   void run_callbacks(const Result<void>& result);
 
   VolumeChannel& channel_;
   BatchPipeline& pipeline_;
   const FileTree& tree_;
-  RegistrationIo* registration_io_;
+  ReaderSessionIo* session_io_;
   std::deque<UncheckedOrphan> unchecked_orphans_;  // Oldest first.
   absl::flat_hash_set<InodeId> unchecked_ids_;
   std::size_t stored_count_ = 0;  // Of the unchecked orphans.
   absl::btree_map<InodeId, ReaderUse> uses_;
   std::vector<Callback<void>> callbacks_;
+  HoldQuery last_query_;
   Time last_request_time_{};
-  Time list_time_{};           // Of the last request that has succeeded.
-  Duration max_report_age_{};  // Of the last list.
+  Time list_time_{};  // Of the last request that has succeeded.
+  Time list_expiry_time_{};
   Time confirmation_time_{};
   bool has_request_ = false;
 };

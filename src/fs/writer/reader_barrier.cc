@@ -14,8 +14,8 @@ void ReaderBarrier::add_change(std::uint64_t sequence, InodeId inode_id, bool is
 
 void ReaderBarrier::handle_stored_batch(std::uint64_t sequence, LogIndex log_index) {
   stored_sequence_ = sequence;
-  const RegistrationIo* io = channel_.get_volume().get_registration_io();
-  const auto flagged = io != nullptr ? io->get_flagged_writes() : RegistrationIo::FlaggedWrites();
+  const ReaderSessionIo* io = channel_.get_volume().get_reader_session_io();
+  const auto flagged = io != nullptr ? io->get_flagged_writes() : ReaderSessionIo::FlaggedWrites();
   if (flagged.has_missing_readers < log_index) {
     min_creation_index_ = 0;
   } else if (min_creation_index_ == 0) {
@@ -47,7 +47,7 @@ void ReaderBarrier::send_query(InodeId inode_id, File& file) {
   }
   const ReaderQuery query{inode_id, file.changes.back().log_index,
                           inode_id >= first_new_inode_id_ ? min_creation_index_ : 0};
-  channel_.get_volume().get_registration_io()->await_readers(
+  channel_.get_volume().get_reader_session_io()->await_readers(
       query, channel_.guard_callback<bool>([this, query](const Result<bool>& is_current) {
         File& queried_file = files_.at(query.stream_id);
         queried_file.has_query = false;

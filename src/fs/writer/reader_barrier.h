@@ -1,7 +1,7 @@
 // Delays a writer's acknowledgements until no reader's kernel has the previous data or size of a
-// changed file. See wire/legacy_registration.h.
+// changed file, or the previous name of a directory. See wire/reader_session.h.
 //
-// A change that the volume has stored waits for the readers that have registered its file, and at
+// A change that the volume has stored waits for the readers that have registered its inode, and at
 // most kReaderLeaseDuration: a reader that has not applied it by then has dropped its pages. So
 // no reader can fail a change, and other batches continue meanwhile.
 #pragma once
@@ -22,8 +22,8 @@ class ReaderBarrier {
 
   ReaderBarrier(VolumeChannel& channel, const FileTree& tree) : channel_(channel), tree_(tree) {}
 
-  // The batch `sequence` changes the data or size of a file. `is_visible_to_leader` says that it
-  // has an operation on the file's stream.
+  // The batch `sequence` changes the data or size of a file, or moves or removes a directory.
+  // `is_visible_to_leader` says that it has an operation on the inode's stream.
   void add_change(std::uint64_t sequence, InodeId inode_id, bool is_visible_to_leader,
                   bool is_deferred);
   // Must precede the callbacks of that batch.

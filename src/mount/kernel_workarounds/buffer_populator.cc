@@ -60,7 +60,7 @@ void populate_write_buffer(const FuseRequest& request, const Extent& range) {
       ++mount.kernel_inodes.get_inode(range.stream_id).short_write_count != kMaxShortWriteCount) {
     return;
   }
-  const RegistrationIo* io = mount.file_system->get_channel().get_volume().get_registration_io();
+  const ReaderSessionIo* io = mount.file_system->get_channel().get_volume().get_reader_session_io();
   if (io == nullptr || io->get_flagged_writes().has_registered_stream == 0) {
     return;
   }

@@ -401,24 +401,39 @@ int InodeProbe::revalidate_entry(int parent, const std::string& name) {
   return error == ENOENT || error == ENAMETOOLONG || error == EXDEV ? 0 : error;
 }
 
-// A removed directory is moved to a private name, which is then dropped again.
-int InodeProbe::revalidate_removed_entry(const EntryName& entry) {
-  const FileResult<ThreadDescriptor> parent = open_private_entry(entry.parent_id);
-  if (!parent) {
-    return parent.error();
+int InodeProbe::revalidate_entries(int parent, const std::vector<std::string>& names) {
+  int error = 0;
+  for (const std::string& name : names) {
+    error = error != 0 ? error : revalidate_entry(parent, name);
   }
-  const int error = revalidate_entry(parent->get(), entry.name);
-  return error != 0 ? error : revalidate_entry(root_, make_private_name(entry.parent_id));
+  return error;
+}
+
+// Each private name is dropped again as soon as its directory is open. The kernel keeps the parent.
+int InodeProbe::visit_removed_directory(int ancestor,
+                                        const DirectoryPlan::RemovedDirectory& directory) {
+  std::optional<ThreadDescriptor> current;
+  for (const InodeId inode_id : directory.path) {
+    const int parent = current ? current->get() : ancestor;
+    FileResult<ThreadDescriptor> child = open_entry(parent, make_private_name(inode_id), inode_id);
+    const int error = child ? revalidate_entry(parent, make_private_name(inode_id)) : child.error();
+    if (error != 0) {
+      return error;
+    }
+    current = std::move(*child);
+  }
+  return revalidate_entries(current ? current->get() : ancestor, directory.stale_names);
 }
 
 // The lookup of a directory moves it to that name. A bounded number of descriptors is cached, and a
 // parent that has none is looked up again from its nearest ancestor that has one.
-int InodeProbe::visit_directories(const DirectoryPlan& plan, const DirectoryAction& action) {
+int InodeProbe::visit_directories(const std::vector<DirectoryPlan::Directory>& directories,
+                                  const DirectoryAction& action) {
   constexpr std::size_t kMaxDescriptorCount = 64;
   using Directory = DirectoryPlan::Directory;
   absl::flat_hash_map<InodeId, const Directory*> visited;
   absl::flat_hash_map<InodeId, ThreadDescriptor> descriptors;
-  for (const Directory& directory : plan.directories) {
+  for (const Directory& directory : directories) {
     visited.emplace(directory.inode_id, &directory);
     std::vector<const Directory*> path;
     InodeId ancestor_id = directory.inode_id;
@@ -449,30 +464,36 @@ int InodeProbe::visit_directories(const DirectoryPlan& plan, const DirectoryActi
 // afterwards, because a lookup that was answered before the update can have moved them back.
 int InodeProbe::update_directories(const DirectoryPlan& plan) {
   using Directory = DirectoryPlan::Directory;
+  absl::flat_hash_map<InodeId, std::vector<const DirectoryPlan::RemovedDirectory*>> removed;
+  for (const DirectoryPlan::RemovedDirectory& directory : plan.removed_directories) {
+    removed[directory.ancestor_id].push_back(&directory);
+  }
+  const auto drop_stale_names = [&](int descriptor, const Directory& directory) {
+    int error = revalidate_entries(descriptor, directory.stale_names);
+    if (const auto entry = removed.find(directory.inode_id); entry != removed.end()) {
+      for (const DirectoryPlan::RemovedDirectory* below : entry->second) {
+        error = error != 0 ? error : visit_removed_directory(descriptor, *below);
+      }
+    }
+    return error;
+  };
+  const auto do_nothing = [](int /*descriptor*/, const Directory& /*directory*/) { return 0; };
+  for (const std::vector<Directory>& path : plan.old_paths) {
+    std::ignore = visit_directories(path, do_nothing);  // The moves do not depend on it.
+  }
   int error = 0;
-  if (!plan.removed_entries.empty() ||
-      std::ranges::any_of(plan.directories, [](const Directory& directory) {
+  if (!removed.empty() || std::ranges::any_of(plan.directories, [](const Directory& directory) {
         return !directory.stale_names.empty();
       })) {
-    error = visit_directories(plan, [](int /*descriptor*/, const Directory&) { return 0; });
-    error = error != 0
-                ? error
-                : visit_directories(plan, [this](int descriptor, const Directory& directory) {
-                    int name_error = 0;
-                    for (const std::string& name : directory.stale_names) {
-                      name_error =
-                          name_error != 0 ? name_error : revalidate_entry(descriptor, name);
-                    }
-                    return name_error;
-                  });
-    for (const EntryName& entry : plan.removed_entries) {
-      error = error != 0 ? error : revalidate_removed_entry(entry);
-    }
+    error = visit_directories(plan.directories, do_nothing);
+    error = error != 0 ? error : visit_directories(plan.directories, drop_stale_names);
   }
-  return error != 0 ? error
-                    : visit_directories(plan, [](int descriptor, const Directory& directory) {
-                        return directory.status ? apply_status(descriptor, *directory.status) : 0;
-                      });
+  const auto finish_directory = [this](int descriptor, const Directory& directory) {
+    const int status_error = directory.status ? apply_status(descriptor, *directory.status) : 0;
+    return status_error != 0 ? status_error
+                             : revalidate_entries(descriptor, directory.unlinked_names);
+  };
+  return error != 0 ? error : visit_directories(plan.directories, finish_directory);
 }
 
 }  // namespace ramvol

@@ -31,10 +31,20 @@ struct DirectoryPlan {
     EntryName entry;  // Where the kernel must have it. Unused for the root.
     std::optional<FileStatus> status;
     std::vector<std::string> stale_names;  // Of subdirectories that the kernel may still have here.
+    std::vector<std::string> unlinked_names;  // The same of other inodes, which have no name left.
   };
 
-  std::vector<Directory> directories;      // Each after its parent, so the root is first.
-  std::vector<EntryName> removed_entries;  // Stale names in directories that have been removed.
+  // No name reaches a removed directory, so it gets a private name in its last parent for the
+  // moment. So do the removed directories above it.
+  struct RemovedDirectory {
+    InodeId ancestor_id = 0;               // Is in `directories`.
+    std::vector<InodeId> path;             // From a former child of that ancestor to this one.
+    std::vector<std::string> stale_names;  // Of subdirectories and of other inodes.
+  };
+
+  std::vector<Directory> directories;  // Each after its parent, so the root is first.
+  std::vector<RemovedDirectory> removed_directories;
+  std::vector<std::vector<Directory>> old_paths;  // From the root. They are walked before any move.
 };
 
 // The private directory, and the subdirectory that can be opened without an event in the root.
@@ -139,8 +149,10 @@ class InodeProbe {
   int drop_open_file_pages(int descriptor, int max_refresh_count);
   int expire_open_file(int descriptor, std::uint64_t extra_bytes);
   int revalidate_entry(int parent, const std::string& name);
-  int revalidate_removed_entry(const EntryName& entry);
-  int visit_directories(const DirectoryPlan& plan, const DirectoryAction& action);
+  int revalidate_entries(int parent, const std::vector<std::string>& names);
+  int visit_removed_directory(int ancestor, const DirectoryPlan::RemovedDirectory& directory);
+  int visit_directories(const std::vector<DirectoryPlan::Directory>& directories,
+                        const DirectoryAction& action);
 
   const MountAccess& access_;
   int socket_;

@@ -17,97 +17,116 @@ constexpr int kMaxAttemptCount = 1000;
 // A lookup that waits for an update can hold a lock of the root directory that the update needs.
 constexpr Duration kMaxLookupDelay = 10ms;
 
+FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree, InodeId inode_id) {
+  return tree.and_then([=](const FileTree* known) { return access_inode(*known, inode_id); });
+}
+
 }  // namespace
 
-InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-                           FuseSession& session, ProbePool& probes, PageWatchdog& watchdog,
-                           std::unique_ptr<HelperThread> notification_thread)
+InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSession& reader_session,
+                           Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
+                           PageWatchdog& watchdog,
+                           std::unique_ptr<HelperThread> notification_thread,
+                           std::function<void(Time)> lease_observer)
     : loop_(loop),
       file_system_(file_system),
       session_(session),
       probes_(probes),
       watchdog_(watchdog),
+      reader_session_(reader_session),
+      view_([this](InodeId inode_id) {
+        reader_session_.remove_registration(
+            inode_id, InodeRegistration::kIsDirectory | InodeRegistration::kIsHeldOrphan);
+      }),
       invalidator_(session, std::move(notification_thread)),
-      page_reader_(file_system, registration_, prefetcher, session, view_, probes, invalidator_,
-                   watchdog, [this](InodeId inode_id) { queue_request(inode_id); }),
-      speculative_reader_(file_system, prefetcher),
-      watcher_(loop, file_system, registration_,
-               std::bind_front(&InodeUpdater::update_open_files, this)),
-      interceptor_(ReadInterceptor::start(
-          loop, probes.get_access(), std::bind_front(&InodeUpdater::synchronize_pages, this))) {}
+      page_reader_(
+          file_system, reader_session, prefetcher, session, view_, probes, invalidator_, watchdog,
+          [this](InodeId inode_id) { queue_request(inode_id); }, std::move(lease_observer)),
+      direct_reader_(file_system, reader_session, prefetcher) {}
 
 bool InodeUpdater::stop() {
   if (!std::exchange(is_stopping_, true)) {
     page_reader_.stop();
   }
-  return page_reader_.is_idle() && (!interceptor_ || interceptor_->stop());
+  return page_reader_.is_idle();
 }
 
+// An update can complete a stage of the follower at once, whose report is then due.
 Time InodeUpdater::poll() {
-  if (interceptor_) {
-    interceptor_->poll();
-    if (interceptor_->is_ready()) {
-      for (const std::function<void()>& callback : std::exchange(early_lookups_, {})) {
-        callback();
-      }
-    }
-  }
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
-  if (open_count_ > 0 && !is_stopping_) {
-    watcher_.poll();
+  const Time remainder_time = direct_reader_.poll();
+  if (!is_stopping_) {
+    follower_.poll();
   }
   const Time expiry_time = page_reader_.poll();
   start_next_update();
-  return std::min({expiry_time, lookup_deadline_, registration_.poll(), watchdog_.poll()});
+  return std::min(
+      {expiry_time, remainder_time, lookup_deadline_, reader_session_.poll(), watchdog_.poll()});
+}
+
+// A directory becomes a working directory only after such a request, so that registers it.
+void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
+  auto handle_tree = [this, inode_id,
+                      callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
+    synchronize_tree_inode(inode_id, tree, callback);
+  };
+  if (inode_id != kRootInodeId && view_.has_directory(inode_id)) {
+    reader_session_.confirm_directory(inode_id, std::move(handle_tree));
+  } else {
+    file_system_.confirm_tree(std::move(handle_tree));
+  }
 }
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
-// that.
-void InodeUpdater::synchronize_inode(InodeId inode_id, bool has_confirmed,
-                                     FileCallback<FileStatus> callback) {
-  const auto get_tree = has_confirmed ? &FileSystem::get_known_tree : &FileSystem::confirm_tree;
-  (file_system_.*get_tree)([this, inode_id, callback = std::move(callback)](
-                               const FileResult<const FileTree*>& tree) {
-    if (const auto status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt) {
-      synchronize_removed_directory(**tree, *status, callback);
-      return;
-    }
-    const FileResult<const Inode*> inode = find_inode(tree, inode_id);
-    // The file may have been replaced and deleted since the lookup of the same stat().
-    if (const FileStatus* status =
-            tree && !inode ? view_.find_deleted_status(**tree, inode_id) : nullptr) {
-      callback(*status);
-    } else if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {
-      callback(inode.map(&Inode::get_status));
-    } else {
-      queue_request(inode_id).callbacks.push_back(callback);
-    }
-  });
+// that. So the reply then follows the probe's update.
+void InodeUpdater::synchronize_tree_inode(InodeId inode_id, const FileResult<const FileTree*>& tree,
+                                          const FileCallback<FileStatus>& callback) {
+  if (const auto status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt) {
+    view_.is_removal_applied(**tree, inode_id) && !probes_.is_granting_search()
+        ? callback(*status)
+        : update_directory(**tree, inode_id, callback);
+    return;
+  }
+  const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+  // The file may have been replaced and deleted since the lookup of the same stat().
+  if (const FileStatus* status =
+          tree && !inode ? view_.find_deleted_status(**tree, inode_id) : nullptr) {
+    callback(*status);
+  } else if (!inode || (view_.accept_status(**tree, **inode) && !probes_.is_granting_search())) {
+    callback(inode.map(&Inode::get_status));
+  } else {
+    update_inode(inode_id, callback);
+  }
 }
 
-// When an update finds a name stale, the kernel forgets the unused directories below it. The update
-// also follows any probe that has changed a mode.
-void InodeUpdater::synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
-                                                 const FileCallback<FileStatus>& callback) {
-  // A path must not fail because its directory was exchanged and removed after the lookup.
-  const bool is_reclaimed = tree.find_inode(status.inode_id) == nullptr;
-  if (!view_.confirm_last_parent(tree, status.inode_id) &&
-      (is_reclaimed || view_.has_had_subdirectories(status.inode_id))) {
-    callback(tl::unexpected(is_reclaimed ? ESTALE : ENOENT));
+void InodeUpdater::update_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
+  queue_request(inode_id).callbacks.push_back(std::move(callback));
+}
+
+// When an update finds a name stale, the kernel forgets the unused inodes below it. A removed
+// directory then seldom needs an update of its own.
+void InodeUpdater::update_directory(const FileTree& tree, InodeId inode_id,
+                                    FileCallback<FileStatus> callback) {
+  if (has_name(tree, inode_id)) {
+    update_inode(inode_id, std::move(callback));
     return;
   }
-  if (!view_.has_stale_entries(status.inode_id) && !probes_.is_granting_search()) {
-    callback(status);
-    return;
+  update_inode(view_.find_named_ancestor(tree, inode_id),
+               [=, this](const FileResult<FileStatus>& /*ancestor*/) {
+                 needs_forgets_ = true;
+                 update_inode(inode_id, callback);
+               });
+}
+
+void InodeUpdater::keep_deleted_files(const FileTree& tree) {
+  for (const InodeId inode_id : view_.list_open_files()) {
+    if (tree.find_inode(inode_id) == nullptr) {
+      page_reader_.remove_file(inode_id);
+      view_.record_deletion(inode_id);
+    }
   }
-  queue_request(view_.find_named_ancestor(tree, status.inode_id))
-      .callbacks.emplace_back([=, this](const FileResult<FileStatus>& /*ancestor*/) {
-        session_.handle_queued_forgets();
-        view_.has_stale_entries(status.inode_id) ? callback(tl::unexpected(ENOENT))
-                                                 : callback(status);
-      });
 }
 
 // The data is valid even if the update fails. The lease then expires.
@@ -124,20 +143,6 @@ void InodeUpdater::complete_read(InodeId inode_id, const FileResult<Bytes>& data
           const FileResult<FileStatus>& /*status*/) { callback(Bytes(copy)); });
 }
 
-// After an error the call is denied, because the kernel could answer it without a request.
-void InodeUpdater::synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond) {
-  const auto complete = [=, this](const FileResult<FileStatus>& status) {
-    if (!status) {
-      file_system_.record_failed_call(status.error());
-    }
-    respond(status.has_value());
-  };
-  file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
-    update_file(inode_id, tree, complete);
-  });
-  loop_.request_poll();
-}
-
 void InodeUpdater::update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
                                const FileCallback<FileStatus>& callback) {
   const FileResult<const Inode*> inode = find_inode(tree, inode_id);
@@ -148,50 +153,15 @@ void InodeUpdater::update_file(InodeId inode_id, const FileResult<const FileTree
   }
 }
 
-// A file that has been deleted meanwhile needs no update.
-void InodeUpdater::update_open_files(const FileTree& tree,
-                                     const ChangeWatcher::Completion& completion) {
-  struct Progress {
-    std::size_t pending_count;
-    bool has_succeeded = true;
-  };
-  for (const InodeId inode_id : view_.list_open_files()) {
-    if (tree.find_inode(inode_id) == nullptr) {  // Its pages could not be read again.
-      view_.record_deletion(inode_id);
-      invalidator_.remove_file(inode_id);
-      watchdog_.remove_file(inode_id);
-    }
-  }
-  const std::vector<InodeId> inode_ids = view_.list_changed_files(tree);
-  if (inode_ids.empty()) {
-    completion(/*has_succeeded=*/true);
-    return;
-  }
-  const auto progress = std::make_shared<Progress>(Progress{inode_ids.size()});
-  for (const InodeId inode_id : inode_ids) {
-    queue_request(inode_id).callbacks.emplace_back([=, this](const FileResult<FileStatus>& status) {
-      progress->has_succeeded &=
-          status || (status.error() == ESTALE && !file_system_.get_known_status(inode_id));
-      if (--progress->pending_count == 0) {
-        completion(progress->has_succeeded);
-      }
-    });
-  }
-}
-
 // The thread that applies a new size zeroes the rest of the last page, and could do so after the
 // next update. So only the probe may apply one. Voiding a lookup's attributes also voids the
 // probe's, which is why it waits first.
 void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<FileStatus>& callback,
                                  bool may_wait) {
-  // The kernel decides whether a file has the interceptor's hooks before it sends FUSE_OPEN.
-  if (interceptor_ && !interceptor_->is_ready()) {
-    early_lookups_.emplace_back([=, this] { look_up_entry(entry, callback, may_wait); });
-    return;
-  }
   // Only an update takes a name from a directory, so that the kernel never takes it for removed.
   if (const InodeId directory_id = view_.find_subdirectory(entry); directory_id != 0) {
-    callback(view_.add_reference(directory_id));
+    const int error = view_.check_ancestry(file_system_.get_tree(), entry, directory_id);
+    error == 0 ? callback(view_.add_reference(directory_id)) : callback(tl::unexpected(error));
     return;
   }
   file_system_.get_known_tree([=, this](const FileResult<const FileTree*>& tree) {
@@ -201,8 +171,12 @@ void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<File
     }
     const FileResult<const Inode*> inode =
         tree.and_then([&](const FileTree* known) { return look_up_inode(*known, entry); });
-    if (!inode) {
-      callback(tl::unexpected(inode.error()));
+    const int error = !inode ? inode.error()
+                      : is_handle_lookup(entry.name)
+                          ? 0
+                          : view_.check_ancestry(**tree, entry, (*inode)->get_id());
+    if (error != 0) {
+      callback(tl::unexpected(error));
       return;
     }
     const FileStatus status = (*inode)->get_status();
@@ -234,22 +208,16 @@ void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& c
       remove_open_file(inode_id);
     } else {
       ++open_count_;
-      page_reader_.schedule_expiry();
+      page_reader_.record_size(inode_id);
     }
     callback(error);
     loop_.request_poll();
   };
   view_.record_open(inode_id);
-  registration_.add_file(inode_id);
-  registration_.get_leased_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
+  reader_session_.add_registration(inode_id, InodeRegistration::kIsOpen);
+  reader_session_.get_leased_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
     update_file(inode_id, tree, complete);
   });
-}
-
-void InodeUpdater::reopen_file(InodeId inode_id) {
-  ++open_count_;
-  view_.record_open(inode_id);
-  registration_.add_file(inode_id);
 }
 
 void InodeUpdater::release_file(InodeId inode_id) {
@@ -261,27 +229,10 @@ void InodeUpdater::release_file(InodeId inode_id) {
 
 void InodeUpdater::remove_open_file(InodeId inode_id) {
   view_.record_release(inode_id);
-  registration_.remove_file(inode_id);
   if (!view_.is_open(inode_id)) {
-    invalidator_.remove_file(inode_id);
-    watchdog_.remove_file(inode_id);
+    reader_session_.remove_registration(inode_id, InodeRegistration::kIsOpen);
+    page_reader_.remove_file(inode_id);
   }
-}
-
-bool InodeUpdater::end_registration() {
-  registration_.stop();
-  return registration_.is_idle();
-}
-
-// A removed directory cannot be updated, so the kernel must not use it if it knows a subdirectory.
-FileResult<const Inode*> InodeUpdater::find_inode(const FileResult<const FileTree*>& tree,
-                                                  InodeId inode_id) const {
-  RAMVOL_RETURN_IF_ERROR(tree);
-  const FileResult<const Inode*> inode = access_inode(**tree, inode_id);
-  if (inode && (*inode)->is_orphan() && view_.has_had_subdirectories(inode_id)) {
-    return tl::unexpected(ENOENT);
-  }
-  return inode;
 }
 
 // A request never joins the active update, which may be older than its confirmation.
@@ -303,6 +254,9 @@ void InodeUpdater::requeue_request(InodeId inode_id) {
 
 void InodeUpdater::start_next_update() {
   while (!active_request_ && !queued_ids_.empty() && !view_.has_overrides()) {
+    if (std::exchange(needs_forgets_, false)) {
+      session_.handle_queued_forgets();
+    }
     const InodeId inode_id = queued_ids_.front();
     queued_ids_.pop_front();
     active_request_ = std::move(queued_requests_.extract(inode_id).mapped());
@@ -317,13 +271,26 @@ void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTre
     requeue_request(inode_id);
     return;
   }
-  const FileResult<const Inode*> inode =
-      is_stopping_ ? tl::unexpected(ENOTCONN) : find_inode(tree, inode_id);
-  if (!inode || !view_.needs_update(**tree, **inode)) {
-    complete_request(inode.map(&Inode::get_status));
+  const FileResult<const Inode*> inode = find_inode(tree, inode_id);
+  const auto removed_status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt;
+  const FileResult<FileStatus> status = is_stopping_     ? tl::unexpected(ENOTCONN)
+                                        : removed_status ? FileResult<FileStatus>(*removed_status)
+                                                         : inode.map(&Inode::get_status);
+  const bool needs_update = status && view_.has_inode(inode_id) &&
+                            (removed_status ? !view_.is_removal_applied(**tree, inode_id) ||
+                                                  view_.has_unlinked_names(inode_id)
+                                            : view_.needs_update(**tree, **inode));
+  if (!needs_update) {
+    complete_request(status);
     return;
   }
-  update_ = view_.begin_update(**tree, **inode);
+  update_ = view_.begin_update(**tree, *status);
+  // A move can give a working directory new ancestors.
+  for (const DirectoryPlan::Directory& directory : update_.plan.directories) {
+    if (directory.inode_id != kRootInodeId) {
+      reader_session_.add_registration(directory.inode_id, InodeRegistration::kIsDirectory);
+    }
+  }
   if (!update_.drops_pages) {
     apply_statuses();
     return;
@@ -351,7 +318,7 @@ void InodeUpdater::apply_statuses() {
 void InodeUpdater::end_update(int error) {
   const bool has_succeeded = view_.end_update(update_, /*has_succeeded=*/error == 0);
   if (view_.is_open(update_.status.inode_id)) {
-    page_reader_.schedule_expiry();
+    page_reader_.record_size(update_.status.inode_id);
   }
   resume_lookups();
   if (has_succeeded) {

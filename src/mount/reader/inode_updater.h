@@ -1,5 +1,5 @@
 // Keeps a reader's kernel current. It holds back a reply with attributes until the kernel has the
-// same size, mode, owner and names, and it updates the open files when a replica reports a write.
+// same size, mode, owner and names, and it runs the updates of a ChangeApplier.
 // See journal/design/reader-kernel-state.md.
 #pragma once
 
@@ -8,23 +8,22 @@
 #include <deque>
 
 #include "fs/file_system.h"
-#include "fs/reader/speculative_reader.h"
 #include "fuse/fuse_session.h"
 #include "mount/kernel_workarounds/probe_pool.h"
-#include "mount/reader/change_watcher.h"
+#include "mount/reader/change_applier.h"
 #include "mount/reader/direct_reader.h"
 #include "mount/reader/kernel_view.h"
 #include "mount/reader/page_reader.h"
-#include "mount/reader/read_interceptor.h"
 
 namespace ramvol {
 
 class InodeUpdater {
  public:
-  // `notification_thread` has the descriptor of `session`.
-  InodeUpdater(EventLoop& loop, FileSystem& file_system, Prefetcher& prefetcher,
-               FuseSession& session, ProbePool& probes, PageWatchdog& watchdog,
-               std::unique_ptr<HelperThread> notification_thread);
+  // `notification_thread` has the descriptor of `session`. See MountOptions for the observer.
+  InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSession& reader_session,
+               Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
+               PageWatchdog& watchdog, std::unique_ptr<HelperThread> notification_thread,
+               std::function<void(Time)> lease_observer);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
   // returns true and the probes are idle.
@@ -34,8 +33,14 @@ class InodeUpdater {
   Time poll();
 
   // Calls `callback` with a confirmed status, once the kernel has that status or a later one.
-  // `has_confirmed` says that an earlier request of the same system call has confirmed the tree.
-  void synchronize_inode(InodeId inode_id, bool has_confirmed, FileCallback<FileStatus> callback);
+  void synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback);
+
+  // Calls `callback` once the kernel has the inode as in the known tree, or in a later one.
+  void update_inode(InodeId inode_id, FileCallback<FileStatus> callback);
+  // The same for a directory that the kernel has, which `tree` may have removed.
+  void update_directory(const FileTree& tree, InodeId inode_id, FileCallback<FileStatus> callback);
+  // Leaves the pages of the open files that `tree` has deleted, since they cannot be read again.
+  void keep_deleted_files(const FileTree& tree);
 
   // Passes `data` to `callback` once the kernel has no older page or size of the file.
   void complete_read(InodeId inode_id, const FileResult<Bytes>& data,
@@ -49,15 +54,9 @@ class InodeUpdater {
   // Calls `callback` with 0 once the file is registered and current in the kernel. It then counts
   // as open until release_file(). Otherwise the argument is an errno value.
   void open_file(InodeId inode_id, const std::function<void(int error)>& callback);
-  // For the interceptor's descriptor of a file that is open already.
-  void reopen_file(InodeId inode_id);
   void release_file(InodeId inode_id);
-  // Call it once stop() has dropped the pages. Returns whether the leader has answered.
-  [[nodiscard]] bool end_registration();
 
-  // Returns null if the kernel has refused one.
-  [[nodiscard]] ReadInterceptor* get_interceptor() { return interceptor_.get(); }
-  [[nodiscard]] SpeculativeReader& get_speculative_reader() { return speculative_reader_; }
+  [[nodiscard]] ChangeApplier& get_change_applier() { return applier_; }
   [[nodiscard]] DirectReader& get_direct_reader() { return direct_reader_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
@@ -68,14 +67,10 @@ class InodeUpdater {
     int attempt_count = 0;
   };
 
-  [[nodiscard]] FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree,
-                                                    InodeId inode_id) const;
-  void synchronize_removed_directory(const FileTree& tree, const FileStatus& status,
-                                     const FileCallback<FileStatus>& callback);
-  void synchronize_pages(InodeId inode_id, const std::function<void(bool)>& respond);
+  void synchronize_tree_inode(InodeId inode_id, const FileResult<const FileTree*>& tree,
+                              const FileCallback<FileStatus>& callback);
   void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
                    const FileCallback<FileStatus>& callback);
-  void update_open_files(const FileTree& tree, const ChangeWatcher::Completion& completion);
   void remove_open_file(InodeId inode_id);
   Request& queue_request(InodeId inode_id);
   void requeue_request(InodeId inode_id);
@@ -91,22 +86,21 @@ class InodeUpdater {
   FuseSession& session_;
   ProbePool& probes_;
   PageWatchdog& watchdog_;
+  ReaderSession& reader_session_;
   KernelView view_;
-  FileRegistration registration_{file_system_};
   PageInvalidator invalidator_;
   PageReader page_reader_;
-  SpeculativeReader speculative_reader_;
-  DirectReader direct_reader_{speculative_reader_};
-  ChangeWatcher watcher_;
-  std::unique_ptr<ReadInterceptor> interceptor_;
+  DirectReader direct_reader_;
+  ChangeApplier applier_{*this, file_system_, reader_session_, session_};
+  ChangeFollower follower_{file_system_, reader_session_, applier_};
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.
   absl::flat_hash_map<InodeId, Request> queued_requests_;
   std::optional<Request> active_request_;
   InodeUpdate update_;  // Of the active request. Constant while a probe uses it.
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
-  std::vector<std::function<void()>> early_lookups_;  // They wait for the interceptor.
   Time lookup_deadline_ = kNever;
   std::size_t open_count_ = 0;  // Without the opens that still wait.
+  bool needs_forgets_ = false;  // The next update depends on what the kernel has just dropped.
   bool is_stopping_ = false;
 };
 

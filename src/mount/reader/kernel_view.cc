@@ -1,6 +1,7 @@
 #include "mount/reader/kernel_view.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "fs/tree/queries.h"
@@ -13,14 +14,58 @@ bool has_entry(const Inode& parent, std::string_view name, InodeId child_id) {
   return entry != nullptr && entry->inode_id == child_id;
 }
 
+bool has_name(const FileTree& tree, InodeId inode_id) {
+  const Inode* inode = tree.find_inode(inode_id);
+  return inode != nullptr && !inode->is_orphan();
+}
+
 const FileStatus& KernelView::record_lookup(const FileTree& tree, const EntryName& entry,
                                             const FileStatus& status) {
   records_.try_emplace(status.inode_id, Record{status});
   if (S_ISDIR(status.mode) && !is_handle_lookup(entry.name)) {
     record_entry(entry, status.inode_id);
     record_entry_id(tree, entry, status.inode_id);
+  } else if (!is_handle_lookup(entry.name)) {
+    record_file_name(entry, status.inode_id);
   }
   return add_reference(status.inode_id);
+}
+
+void KernelView::record_file_name(const EntryName& entry, InodeId inode_id) {
+  records_.at(inode_id).file_names.emplace(entry.parent_id, entry.name);
+}
+
+// The kernel has no name in a directory that it has forgotten.
+void KernelView::mark_names_unlinked(InodeId inode_id, absl::btree_set<InodeId>& parent_ids) {
+  const auto record = records_.find(inode_id);
+  if (record == records_.end()) {
+    return;
+  }
+  for (const auto& [parent_id, name] : std::exchange(record->second.file_names, {})) {
+    if (const auto parent = records_.find(parent_id); parent != records_.end()) {
+      parent->second.unlinked_names.push_back(name);
+      parent_ids.insert(parent_id);
+    }
+  }
+}
+
+bool KernelView::has_unlinked_names(InodeId inode_id) const {
+  const auto record = records_.find(inode_id);
+  return record != records_.end() && !record->second.unlinked_names.empty();
+}
+
+bool KernelView::has_directory(InodeId inode_id) const {
+  const auto record = records_.find(inode_id);
+  return record != records_.end() && S_ISDIR(record->second.status.mode);
+}
+
+std::vector<InodeId> KernelView::list_inodes() const {
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(records_.size());
+  for (const auto& [inode_id, record] : records_) {
+    inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
 }
 
 void KernelView::record_entry(const EntryName& entry, InodeId inode_id) {
@@ -51,6 +96,10 @@ void KernelView::record_entry_id(const FileTree& tree, const EntryName& entry, I
 }
 
 void KernelView::restore_entry(const EntryName& entry, InodeId inode_id) {
+  if (entry.name.empty()) {
+    records_.at(inode_id).entries.push_back(entry);
+    return;
+  }
   const InodeId successor_id = find_subdirectory(entry);
   record_entry(entry, inode_id);
   if (const auto parent = records_.find(entry.parent_id); parent != records_.end()) {
@@ -82,25 +131,61 @@ bool KernelView::has_had_subdirectories(InodeId inode_id) const {
   return iterator != records_.end() && iterator->second.has_had_subdirectories;
 }
 
-bool KernelView::has_stale_entries(InodeId inode_id) const {
-  const Record& record = records_.at(inode_id);
-  return record.has_had_subdirectories &&
-         (record.certainty != Certainty::kKnown || record.has_had_private_name ||
-          !record.subdirectories.empty() || !record.displaced_subdirectories.empty());
+// Returns 0 if the tree does not have it, as after a checkpoint.
+InodeId KernelView::find_last_parent(const FileTree& tree, InodeId inode_id) const {
+  const Inode* inode = tree.find_inode(inode_id);
+  const DeletedInode* deleted = inode == nullptr ? tree.find_deleted_status(inode_id) : nullptr;
+  const InodeId parent_id = inode != nullptr     ? inode->directory->last_parent_id
+                            : deleted != nullptr ? deleted->last_parent_id
+                                                 : 0;
+  const bool has_status = records_.contains(parent_id) || tree.find_inode(parent_id) != nullptr ||
+                          tree.find_deleted_status(parent_id) != nullptr;
+  return has_status ? parent_id : 0;
 }
 
-bool KernelView::confirm_last_parent(const FileTree& tree, InodeId inode_id) {
-  InodeId parent_id = 0;
-  if (const Inode* inode = tree.find_inode(inode_id)) {
-    parent_id = inode->directory->last_parent_id;
-  } else if (const DeletedInode* deleted = tree.find_deleted_status(inode_id)) {
-    parent_id = deleted->last_parent_id;
+bool KernelView::has_last_parent(const FileTree& tree, InodeId inode_id) const {
+  const InodeId parent_id = find_last_parent(tree, inode_id);
+  const std::vector<EntryName>& entries = records_.at(inode_id).entries;
+  return parent_id == 0 || std::ranges::all_of(entries, [=](const EntryName& entry) {
+           return entry.parent_id == parent_id;
+         });
+}
+
+bool KernelView::is_removal_applied(const FileTree& tree, InodeId inode_id) const {
+  const Record& record = records_.at(inode_id);
+  return record.certainty == Certainty::kKnown && record.subdirectories.empty() &&
+         record.displaced_subdirectories.empty() && has_last_parent(tree, inode_id);
+}
+
+// The parent's path was current during the caller's walk. If the entry has been created since, it
+// was absent at some point of that walk. Otherwise the kernel must repeat the walk.
+int KernelView::check_ancestry(const FileTree& tree, const EntryName& entry,
+                               InodeId child_id) const {
+  const auto child = records_.find(child_id);
+  if (child == records_.end() || !child->second.has_had_subdirectories) {
+    return 0;
   }
-  Record& record = records_.at(inode_id);
-  const auto is_in_parent = [=](const EntryName& entry) { return entry.parent_id == parent_id; };
-  record.has_last_parent |=
-      record.certainty == Certainty::kKnown && std::ranges::all_of(record.entries, is_in_parent);
-  return record.has_last_parent;
+  absl::flat_hash_set<InodeId> visited_ids;
+  for (std::vector<InodeId> pending_ids = {entry.parent_id}; !pending_ids.empty();) {
+    const auto record = records_.find(pending_ids.back());
+    pending_ids.pop_back();
+    if (record == child) {
+      const Inode* parent = tree.find_inode(entry.parent_id);
+      const Directory::Entry* found =
+          parent != nullptr ? parent->directory->find_entry(entry.name) : nullptr;
+      return found == nullptr || found->cookie >= records_.at(entry.parent_id).checked_cookie
+                 ? ENOENT
+                 : ESTALE;
+    }
+    if (record != records_.end() && visited_ids.insert(record->first).second) {
+      for (const auto* entries : {&record->second.entries, &record->second.moving_entries}) {
+        for (const EntryName& parent_entry : *entries) {
+          pending_ids.push_back(parent_entry.parent_id);
+        }
+      }
+    }
+  }
+  return 0;
 }
 
 // Stale entries can form a cycle.
@@ -175,6 +260,7 @@ void KernelView::remove_references(InodeId inode_id, std::uint64_t count) {
     }
     records_.erase(inode_id);
     walk_retries_.erase(inode_id);
+    forget_observer_(inode_id);
   }
 }
 
@@ -291,8 +377,8 @@ bool KernelView::is_current(const FileTree& tree, const Inode& inode) {
   if (!inode.directory) {
     return has_attributes(inode.attributes);
   }
-  return inode.is_orphan() || (has_attributes(inode.attributes) && has_path(tree, inode) &&
-                               !has_stale_subdirectories(inode));
+  return has_attributes(inode.attributes) && has_path(tree, inode) &&
+         !has_stale_subdirectories(inode);
 }
 
 bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
@@ -303,11 +389,13 @@ bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
     return false;
   }
   record.status = status;
+  record.checked_cookie = inode.directory ? tree.get_next_cookie(*inode.directory) : 0;
   return true;
 }
 
 bool KernelView::needs_update(const FileTree& tree, const Inode& inode) {
-  return records_.contains(inode.get_id()) && (!is_current(tree, inode) || has_stale_pages(inode));
+  return records_.contains(inode.get_id()) &&
+         (!is_current(tree, inode) || has_stale_pages(inode) || has_unlinked_names(inode.get_id()));
 }
 
 std::vector<InodeId> KernelView::list_open_files() const {
@@ -348,16 +436,16 @@ void KernelView::add_update_status(const FileStatus& status, InodeUpdate& update
   update.statuses.push_back(status);
 }
 
-InodeUpdate KernelView::begin_update(const FileTree& tree, const Inode& inode) {
-  InodeUpdate update{.status = inode.get_status()};
-  if (inode.directory) {
-    DirectoryPlanner(*this, tree, update).plan_update(inode);
+InodeUpdate KernelView::begin_update(const FileTree& tree, const FileStatus& status) {
+  InodeUpdate update{.status = status};
+  if (S_ISDIR(status.mode)) {
+    DirectoryPlanner(*this, tree, update).plan_update(status.inode_id);
     ++location_generation_;
     return update;
   }
   add_update_reference(update.status, update);
   add_update_status(update.status, update);
-  if (const auto file = open_files_.find(inode.get_id()); file != open_files_.end()) {
+  if (const auto file = open_files_.find(status.inode_id); file != open_files_.end()) {
     update.drops_pages = std::exchange(file->second.page_version, std::nullopt).has_value();
   }
   return update;
@@ -382,7 +470,17 @@ bool KernelView::end_update(const InodeUpdate& update, bool has_succeeded) {
     record.certainty = has_succeeded ? Certainty::kKnown : Certainty::kUnknown;
     record.max_size = has_succeeded ? 0 : record.max_size;
   }
+  for (const auto& [entry, inode_id] : update.old_entries) {
+    records_.at(inode_id).moving_entries.clear();
+  }
+  for (const auto& [inode_id, cookie] : update.next_cookies) {
+    std::uint64_t& checked_cookie = records_.at(inode_id).checked_cookie;
+    checked_cookie = std::max(checked_cookie, has_succeeded ? cookie : 0);
+  }
   if (!has_succeeded) {
+    for (const auto& [parent_id, name] : update.unlinked_entries) {
+      records_.at(parent_id).unlinked_names.push_back(name);
+    }
     for (const auto& [entry, inode_id] : update.old_entries) {
       restore_entry(entry, inode_id);
     }

@@ -6,6 +6,7 @@
 // only an update or an override, which an InodeProbe carries out, changes them. Performs no I/O.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
@@ -27,9 +28,11 @@ struct InodeUpdate {
 
   FileStatus status;  // Of the inode that was asked for.
   bool drops_pages = false;
-  DirectoryPlan plan;                   // Empty for anything but a directory.
-  std::vector<FileStatus> statuses;     // For that inode, and the directories that it depends on.
-  std::vector<OldEntry> old_entries;    // To be recorded again after a failure.
+  DirectoryPlan plan;                 // Empty for anything but a directory.
+  std::vector<FileStatus> statuses;   // For that inode, and the directories that it depends on.
+  std::vector<OldEntry> old_entries;  // To be recorded again after a failure.
+  std::vector<EntryName> unlinked_entries;  // The same, for the names of other inodes.
+  std::vector<std::pair<InodeId, std::uint64_t>> next_cookies;  // Of the planned directories.
   std::vector<InodeId> referenced_ids;  // Their records stay until the update ends.
 };
 
@@ -38,23 +41,38 @@ class KernelView {
   // Whether the kernel has the recorded values.
   enum class Certainty : std::uint8_t { kKnown, kUpdating, kUnknown };
 
+  // `forget_observer` is called with each inode that the kernel no longer has.
+  explicit KernelView(std::function<void(InodeId)> forget_observer)
+      : forget_observer_(std::move(forget_observer)) {}
+
   // Each reply to a lookup adds a reference, and must carry the returned status.
   const FileStatus& record_lookup(const FileTree& tree, const EntryName& entry,
                                   const FileStatus& status);
   // For an inode that has a record, and keeps its names.
   const FileStatus& add_reference(InodeId inode_id);
   void remove_references(InodeId inode_id, std::uint64_t count);
+  // For a reply that gives the kernel a name of an inode other than a directory.
+  void record_file_name(const EntryName& entry, InodeId inode_id);
+  // For such an inode that has no name left. The next updates of its parents drop the kernel's
+  // names. Adds those parents to `parent_ids`.
+  void mark_names_unlinked(InodeId inode_id, absl::btree_set<InodeId>& parent_ids);
+  [[nodiscard]] bool has_unlinked_names(InodeId inode_id) const;
+  [[nodiscard]] bool has_inode(InodeId inode_id) const { return records_.contains(inode_id); }
+  [[nodiscard]] bool has_directory(InodeId inode_id) const;
+  [[nodiscard]] std::vector<InodeId> list_inodes() const;
   [[nodiscard]] const FileStatus& get_status(InodeId inode_id) const;
   [[nodiscard]] Certainty get_certainty(InodeId inode_id) const;
   // Returns the directory that the kernel has at this name, or 0.
   [[nodiscard]] InodeId find_subdirectory(const EntryName& entry) const;
   // Returns whether the kernel has ever known a subdirectory of the inode.
   [[nodiscard]] bool has_had_subdirectories(InodeId inode_id) const;
-  // For a removed directory, which no update can reach. Returns whether the kernel may follow one
-  // of its former names without a lookup, or has had it at a private name.
-  [[nodiscard]] bool has_stale_entries(InodeId inode_id) const;
-  // Returns whether the kernel's ".." of a removed directory is known to be right.
-  bool confirm_last_parent(const FileTree& tree, InodeId inode_id);
+  // For a removed directory. Returns whether the kernel has none of its former names, and has the
+  // right "..".
+  [[nodiscard]] bool is_removal_applied(const FileTree& tree, InodeId inode_id) const;
+  // Returns 0 unless the kernel may have the directory `child_id` above the parent of `entry`, and
+  // would refuse that entry with ELOOP. Otherwise returns the errno value for the lookup.
+  [[nodiscard]] int check_ancestry(const FileTree& tree, const EntryName& entry,
+                                   InodeId child_id) const;
   // Returns the nearest directory of `tree` below which the kernel has the removed directory.
   [[nodiscard]] InodeId find_named_ancestor(const FileTree& tree, InodeId inode_id) const;
   // Returns nothing unless the kernel has the inode as a directory, and `tree` has removed it.
@@ -88,7 +106,7 @@ class KernelView {
   // override. The pages must be dropped before record_statuses(), because a larger size would
   // expose the zeros at the end of the last page. The last two return false if the update must be
   // repeated.
-  InodeUpdate begin_update(const FileTree& tree, const Inode& inode);
+  InodeUpdate begin_update(const FileTree& tree, const FileStatus& status);
   bool record_statuses(const InodeUpdate& update);
   bool end_update(const InodeUpdate& update, bool has_succeeded);
 
@@ -121,11 +139,16 @@ class KernelView {
     FileStatus status;
     // Of a directory: each name that a reply has given it since its last update.
     std::vector<EntryName> entries;
-    std::vector<EntryId> entry_ids;  // Also of earlier names, unless they have been removed.
+    std::vector<EntryName> moving_entries;  // Those from before the running update.
+    std::vector<EntryId> entry_ids;         // Also of earlier names, unless they have been removed.
     // Each subdirectory that a reply has given it, until an update has found that name stale.
     absl::flat_hash_map<std::string, InodeId> subdirectories;
     // What the kernel may have at such a name instead, after a failed update.
     std::vector<std::pair<std::string, InodeId>> displaced_subdirectories;
+    std::vector<std::string> unlinked_names;  // Of files that have no name left.
+    // Of any other inode: each parent and name that a reply has given it.
+    absl::btree_set<std::pair<InodeId, std::string>> file_names;
+    std::uint64_t checked_cookie = 0;      // Its next cookie when its path was last current.
     std::uint64_t checked_version = 0;     // A subdirectory_version at which none was stale.
     std::uint64_t checked_generation = 0;  // A location_generation_ at which its path was current.
     std::uint64_t reference_count = 0;
@@ -133,8 +156,6 @@ class KernelView {
     std::uint32_t override_count = 0;
     Certainty certainty = Certainty::kKnown;
     bool has_had_subdirectories = false;
-    bool has_had_private_name = false;  // Of a directory.
-    bool has_last_parent = false;       // See confirm_last_parent().
     bool is_deleted = false;
     bool is_expired = false;
     // Then no last page is cached, and `status` must get the present size before any reply.
@@ -146,6 +167,8 @@ class KernelView {
     std::optional<std::uint64_t> page_version;  // Of the oldest cached page.
   };
 
+  [[nodiscard]] InodeId find_last_parent(const FileTree& tree, InodeId inode_id) const;
+  [[nodiscard]] bool has_last_parent(const FileTree& tree, InodeId inode_id) const;
   [[nodiscard]] bool has_attributes(const InodeAttributes& actual) const;
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
   [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
@@ -161,6 +184,7 @@ class KernelView {
   void add_update_status(const FileStatus& status, InodeUpdate& update);
   Record& begin_override(InodeId inode_id);
 
+  std::function<void(InodeId)> forget_observer_;
   absl::node_hash_map<InodeId, Record> records_;
   absl::flat_hash_map<InodeId, OpenFile> open_files_;
   // For the top of each replaced tree, the threads that have been given a retry.
@@ -174,5 +198,7 @@ class KernelView {
 
 // Returns whether the name `name` of the directory `parent` refers to `child_id`.
 bool has_entry(const Inode& parent, std::string_view name, InodeId child_id);
+// Returns whether the inode is the root, or an entry of `tree` refers to it.
+bool has_name(const FileTree& tree, InodeId inode_id);
 
 }  // namespace ramvol

@@ -12,6 +12,8 @@ constexpr Duration kLeaseRetryTimeout = 8s;
 // For an lseek() whose FUSE_GETATTR was answered just before an expiry, and which has yet to read
 // the size.
 constexpr Duration kSizeRaiseDelay = 200ms;
+// From the start of an expiry to shortly before the writer stops waiting for this reader.
+constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout - 50ms;
 // The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
 constexpr Duration kBlockedInvalidationTimeout = 100ms;
 
@@ -46,12 +48,15 @@ void PageReader::handle_data(std::uint64_t read_id, const FileResult<Bytes>& dat
     complete_read(read_id, data);
     return;
   }
-  if (get_time() >= registration_.get_expiry_time(file_system_.get_known_log_index())) {
+  if (get_time() >= reader_session_.get_expiry_time(file_system_.get_known_log_index())) {
     await_lease(read_id, *data);
     return;
   }
   Read& read = iterator->second;
   const auto [inode_id, offset, length] = read.range;
+  if (watchdog_.get_file_table().record_page(inode_id)) {
+    record_raised_size(inode_id);
+  }
   view_.record_page_read(inode_id, file_system_.get_known_version(inode_id));
   if (data->size() == length || offset + data->size() >= view_.get_max_size(inode_id)) {
     complete_read(read_id, data);
@@ -71,7 +76,7 @@ void PageReader::await_lease(std::uint64_t read_id, Bytes data) {
     return;
   }
   const InodeId inode_id = read.range.stream_id;
-  registration_.get_leased_tree(
+  reader_session_.get_leased_tree(
       inode_id,
       [=, this, version = file_system_.get_known_version(inode_id),
        copy = std::vector(data.begin(), data.end())](const FileResult<const FileTree*>& tree) {
@@ -132,23 +137,64 @@ void PageReader::send_reply(const Read& read, const FileResult<Bytes>& data) {
   read.callback(data);
 }
 
+void PageReader::record_size(InodeId inode_id) {
+  if (view_.has_inode(inode_id)) {
+    watchdog_.get_file_table().set_size(inode_id, view_.get_status(inode_id).size);
+  }
+  schedule_expiry();
+}
+
+void PageReader::remove_file(InodeId inode_id) {
+  if (watchdog_.get_file_table().remove_file(inode_id)) {
+    record_raised_size(inode_id);
+  }
+  invalidator_.remove_file(inode_id);
+  watchdog_.remove_file(inode_id);
+}
+
+// The watchdog has done what an expiry does.
+void PageReader::record_raised_size(InodeId inode_id) {
+  if (view_.has_inode(inode_id)) {
+    const bool has_override = view_.begin_expiry(inode_id);
+    view_.record_raised_size(inode_id);
+    if (has_override) {
+      view_.end_override(inode_id);
+    }
+  }
+}
+
 void PageReader::schedule_expiry() {
   if (expiry_time_ == kNever) {
-    expiry_time_ = std::max(registration_.get_expiry_time(file_system_.get_known_log_index()),
+    expiry_time_ = std::max(reader_session_.get_expiry_time(file_system_.get_known_log_index()),
                             get_time() + kMinExpiryDelay);
     if (invalidator_.is_idle()) {
-      watchdog_.set_expiry_time(expiry_time_);
+      publish_expiry_time();
     }
+  }
+}
+
+// An expiry is complete once the sizes are raised.
+void PageReader::publish_expiry_time() {
+  watchdog_.set_expiry_time(expiry_time_);
+  if (!expiring_ids_.empty()) {
+    return;
+  }
+  watchdog_.set_size_expiry_time(expiry_time_);
+  if (lease_observer_) {
+    lease_observer_(expiry_time_ == kNever ? kNever : expiry_time_ + kLeaseObserverDelay);
   }
 }
 
 Time PageReader::poll() {
   invalidator_.poll();
+  for (const InodeId inode_id : watchdog_.get_file_table().take_raised_files()) {
+    record_raised_size(inode_id);
+  }
   if (is_stopping_) {
     cancel_expiry();
   } else if (expiry_time_ != kNever) {
-    expiry_time_ =
-        std::max(expiry_time_, registration_.get_expiry_time(registration_.get_reported_index()));
+    expiry_time_ = std::max(expiry_time_,
+                            reader_session_.get_expiry_time(reader_session_.get_current_index()));
     if (get_time() >= expiry_time_) {
       expire_files();
     }
@@ -157,7 +203,7 @@ Time PageReader::poll() {
     fail_blocking_reads();
     return std::min(expiry_time_, block_check_time_);
   }
-  watchdog_.set_expiry_time(expiry_time_);
+  publish_expiry_time();
   if (!expiring_ids_.empty() && get_time() < raise_time_) {
     return std::min(expiry_time_, raise_time_);
   }
@@ -170,6 +216,7 @@ Time PageReader::poll() {
     }
     view_.end_override(inode_id);
   }
+  publish_expiry_time();
   return expiry_time_;
 }
 

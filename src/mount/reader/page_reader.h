@@ -1,5 +1,5 @@
 // Answers the reads that fill a reader's page cache, for mappings and for sendfile, and empties
-// that cache before the lease of its FileRegistration expires.
+// that cache before the lease of its ReaderSession expires.
 //
 // The kernel pads a short read with zeros up to its own size. So after a truncation the reply waits
 // until a probe has lowered that size. That probe then waits for the page that the read has locked,
@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "fs/prefetch/prefetcher.h"
-#include "fs/reader/file_registration.h"
+#include "fs/reader/reader_session.h"
 #include "mount/reader/kernel_view.h"
 #include "mount/reader/page_invalidator.h"
 #include "mount/reader/page_watchdog.h"
@@ -20,25 +20,29 @@ namespace ramvol {
 
 class PageReader {
  public:
-  // `request_update` is called with each file that has been truncated.
-  PageReader(FileSystem& file_system, FileRegistration& registration, Prefetcher& prefetcher,
+  // `request_update` is called with each file that has been truncated. `lease_observer` is that of
+  // MountOptions.
+  PageReader(FileSystem& file_system, ReaderSession& reader_session, Prefetcher& prefetcher,
              FuseSession& session, KernelView& view, ProbePool& probes,
              PageInvalidator& invalidator, PageWatchdog& watchdog,
-             std::function<void(InodeId)> request_update)
+             std::function<void(InodeId)> request_update, std::function<void(Time)> lease_observer)
       : file_system_(file_system),
-        registration_(registration),
+        reader_session_(reader_session),
         prefetcher_(prefetcher),
         session_(session),
         view_(view),
         probes_(probes),
         invalidator_(invalidator),
         watchdog_(watchdog),
-        request_update_(std::move(request_update)) {}
+        request_update_(std::move(request_update)),
+        lease_observer_(std::move(lease_observer)) {}
 
   void read_pages(const Extent& range, FileCallback<Bytes> callback);
 
-  // Call it whenever the kernel gets the size or a page of an open file from the present tree.
-  void schedule_expiry();
+  // Call it whenever the kernel gets the size of an open file from the present tree.
+  void record_size(InodeId inode_id);
+  // For a file that has been closed, or deleted on the volume. Its pages then stay.
+  void remove_file(InodeId inode_id);
   // For when no file is open.
   void cancel_expiry() { expiry_time_ = kNever; }
 
@@ -69,11 +73,14 @@ class PageReader {
   void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
   void complete_read(std::uint64_t read_id, const FileResult<Bytes>& data);
   void send_reply(const Read& read, const FileResult<Bytes>& data);
+  void schedule_expiry();
+  void publish_expiry_time();
+  void record_raised_size(InodeId inode_id);
   void expire_files();
   void fail_blocking_reads();
 
   FileSystem& file_system_;
-  FileRegistration& registration_;
+  ReaderSession& reader_session_;
   Prefetcher& prefetcher_;
   FuseSession& session_;
   KernelView& view_;
@@ -81,6 +88,7 @@ class PageReader {
   PageInvalidator& invalidator_;
   PageWatchdog& watchdog_;
   std::function<void(InodeId)> request_update_;
+  std::function<void(Time)> lease_observer_;
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;
   Time expiry_time_ = kNever;

@@ -1,10 +1,13 @@
 #include "mount/reader/page_watchdog.h"
 
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -20,29 +23,44 @@ namespace ramvol {
 
 struct PageWatchdog::SharedState {
   std::atomic<Time> expiry_time = kNever;
+  std::atomic<Time> size_expiry_time = kNever;
+  std::atomic<int> fuse_descriptor = -1;  // In the mount's process.
 };
 
 namespace {
 
 // A running mount has dropped the pages by then, and the lease lasts 300 ms longer.
 constexpr Duration kWatchdogDelay = 150ms;
+// A running mount has raised the sizes by then, and the lease lasts 175 ms longer.
+constexpr Duration kWatchdogRaiseDelay = 275ms;
 constexpr int kWatchdogPollIntervalMs = 100;
+// While no file is open. A new expiry is at least 100 ms ahead.
+constexpr int kIdleWatchdogPollIntervalMs = 250;
 constexpr int kWorkerProgressTimeoutMs = 10;
 constexpr int kMaxWatchdogSendCount = 5000;  // One attempt each millisecond.
 // Two sockets, a received file, and the other end of a new socket.
 constexpr std::size_t kWatchdogSpareDescriptorCount = 4;
 
-using WatchedFiles = std::multimap<InodeId, FileDescriptor>;
+struct WatchedFile {
+  FileDescriptor descriptor;
+  std::size_t slot_index = 0;  // In the SharedFileTable.
+};
 
-Result<void> send_watchdog_message(int socket, InodeId inode_id, std::span<const int> descriptors) {
+using WatchedFiles = std::multimap<InodeId, WatchedFile>;
+
+Result<void> send_watchdog_message(int socket, InodeId inode_id, std::span<const int> descriptors,
+                                   std::size_t slot_index = 0) {
   return send_message(
-      socket, {descriptors.empty() ? "remove" : "add", {{"inode_id", std::to_string(inode_id)}}},
+      socket,
+      {descriptors.empty() ? "remove" : "add",
+       {{"inode_id", std::to_string(inode_id)}, {"slot_index", std::to_string(slot_index)}}},
       descriptors);
 }
 
 // Waits while the socket is full, or the user has too many descriptors in flight.
-bool deliver_watchdog_message(int socket, InodeId inode_id, std::span<const int> descriptors) {
-  for (int count = 1; !send_watchdog_message(socket, inode_id, descriptors); ++count) {
+bool deliver_watchdog_message(int socket, InodeId inode_id, std::span<const int> descriptors,
+                              std::size_t slot_index = 0) {
+  for (int count = 1; !send_watchdog_message(socket, inode_id, descriptors, slot_index); ++count) {
     if (pollfd peer{socket}; count == kMaxWatchdogSendCount || poll(&peer, 1, /*timeout=*/1) > 0) {
       return false;
     }
@@ -59,20 +77,24 @@ Value* map_shared_value() {
 }
 
 // A drop waits at a page that a paused mount has yet to read. Another worker then continues.
-void drop_watched_pages(const WatchedFiles& files, std::atomic<std::size_t>& next_index) {
-  std::vector<int> descriptors;
-  for (const auto& [inode_id, file] : files) {
-    descriptors.push_back(file.get());
+void drop_watched_pages(const WatchedFiles& files, SharedFileTable& table,
+                        std::atomic<std::size_t>& next_index) {
+  std::vector<const WatchedFiles::value_type*> entries;
+  for (const auto& entry : files) {
+    entries.push_back(&entry);
   }
   next_index = 0;
-  for (std::size_t previous_index = 0; next_index < descriptors.size();) {
+  for (std::size_t previous_index = 0; next_index < entries.size();) {
     const std::size_t index = next_index;
     // At the process limit, this process is the only worker.
     if (const pid_t worker_id = std::exchange(previous_index, index) == index ? fork() : 1;
         worker_id <= 0) {
-      for (std::size_t own_index = 0; (own_index = next_index++) < descriptors.size();) {
-        munmap(mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE, descriptors[own_index], 0),
-               kPageSize);
+      for (std::size_t own_index = 0; (own_index = next_index++) < entries.size();) {
+        const WatchedFile& file = entries[own_index]->second;
+        table.drop_pages(file.slot_index, entries[own_index]->first, [&] {
+          munmap(mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE, file.descriptor.get(), 0),
+                 kPageSize);
+        });
       }
       if (worker_id == 0) {
         _exit(0);
@@ -80,6 +102,32 @@ void drop_watched_pages(const WatchedFiles& files, std::atomic<std::size_t>& nex
     }
     poll(nullptr, 0, kWorkerProgressTimeoutMs);
   }
+}
+
+// Stores one byte far beyond the end of each file, so no read has locked its page. Taking the
+// descriptor needs the permission to trace the mount.
+void raise_file_sizes(const PageWatchdog::SharedState& state, SharedFileTable& table,
+                      pid_t mount_id) {
+  const Time expiry_time = state.size_expiry_time;
+  FileDescriptor device;
+  if (const FileDescriptor mount(static_cast<int>(syscall(SYS_pidfd_open, mount_id, 0)));
+      getppid() == mount_id) {
+    device.reset(
+        static_cast<int>(syscall(SYS_pidfd_getfd, mount.get(), state.fuse_descriptor.load(), 0)));
+  }
+  if (!device.is_valid()) {
+    return;
+  }
+  table.raise_sizes([&](InodeId inode_id, std::uint64_t size) {
+    // The int of FIONREAD stays the same.
+    fuse_notify_store_out store{.nodeid = inode_id, .offset = size + kMaxFileBytes - 1, .size = 1};
+    fuse_out_header header{.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
+    char byte = 0;
+    const std::array<iovec, 3> parts = {
+        {{&header, sizeof(header)}, {&store, sizeof(store)}, {&byte, 1}}};
+    return state.size_expiry_time.load() == expiry_time &&
+           writev(device.get(), parts.data(), parts.size()) > 0;
+  });
 }
 
 // Survives the signals to the mount's process group, and keeps none of its files open.
@@ -102,30 +150,47 @@ void isolate_watchdog(int socket) {
 // One process of the chain. It ends if its successor does, so the mount learns of every loss.
 class WatchdogProcess {
  public:
-  [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state) {
+  // Only the first process has a `mount_id`, and raises sizes.
+  explicit WatchdogProcess(pid_t mount_id) : mount_id_(mount_id) {}
+
+  [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state, SharedFileTable& table) {
     Time handled_expiry_time = kNever;
     for (bool is_running = true; is_running && next_file_index_ != nullptr;) {
-      is_running = poll_sockets();
+      is_running = poll_sockets(get_poll_timeout_ms(state.size_expiry_time));
       if (!is_running) {
         successor_.reset();  // It then drops its pages concurrently.
         shutdown(STDIN_FILENO, SHUT_RDWR);
       }
-      const Time expiry_time = state.expiry_time;
+      const Time size_expiry_time = state.size_expiry_time;
+      const bool is_raise_due = read_boot_clock() - kWatchdogRaiseDelay >= size_expiry_time;
+      const Time expiry_time = is_raise_due ? size_expiry_time : state.expiry_time.load();
       if (expiry_time != kNever && !files_.empty() &&
           (!is_running || (expiry_time != handled_expiry_time &&
                            read_boot_clock() >= expiry_time + kWatchdogDelay))) {
         handled_expiry_time = expiry_time;
-        drop_watched_pages(files_, *next_file_index_);
+        drop_watched_pages(files_, table, *next_file_index_);
+      }
+      if (is_raise_due && is_running && mount_id_ != 0) {
+        raise_file_sizes(state, table, mount_id_);
       }
     }
     _exit(0);
   }
 
  private:
+  [[nodiscard]] int get_poll_timeout_ms(Time size_expiry_time) const {
+    if (size_expiry_time == kNever) {
+      return files_.empty() ? kIdleWatchdogPollIntervalMs : kWatchdogPollIntervalMs;
+    }
+    const auto delay_ms = (size_expiry_time + kWatchdogRaiseDelay - read_boot_clock()) / 1ms + 1;
+    return delay_ms > 0 && delay_ms < kWatchdogPollIntervalMs ? static_cast<int>(delay_ms)
+                                                              : kWatchdogPollIntervalMs;
+  }
+
   // These return false if the process must end.
-  bool poll_sockets() {
+  bool poll_sockets(int timeout_ms) {
     std::array<pollfd, 2> sockets = {{{STDIN_FILENO, POLLIN}, {successor_.get()}}};
-    if (poll(sockets.data(), sockets.size(), files_.empty() ? -1 : kWatchdogPollIntervalMs) <= 0) {
+    if (poll(sockets.data(), sockets.size(), timeout_ms) <= 0) {
       return true;
     }
     if (sockets[1].revents != 0) {
@@ -140,10 +205,11 @@ class WatchdogProcess {
       return files_.extract(inode_id) || deliver_watchdog_message(successor_.get(), inode_id, {});
     }
     return !message->descriptors.empty() &&
-           add_file(inode_id, std::move(message->descriptors.front()));
+           add_file(inode_id,
+                    {std::move(message->descriptors.front()), message->get_number("slot_index")});
   }
 
-  bool add_file(InodeId inode_id, FileDescriptor file) {
+  bool add_file(InodeId inode_id, WatchedFile file) {
     if (std::cmp_less(files_.size() + kWatchdogSpareDescriptorCount, getdtablesize())) {
       files_.emplace(inode_id, std::move(file));
       return true;
@@ -156,14 +222,16 @@ class WatchdogProcess {
       }
       if (child_id == 0) {
         dup2(sockets->second.get(), STDIN_FILENO);
-        *this = WatchdogProcess();
+        *this = WatchdogProcess(/*mount_id=*/0);
         return true;
       }
       successor_ = std::move(sockets->first);
     }
-    return deliver_watchdog_message(successor_.get(), inode_id, std::array{file.get()});
+    return deliver_watchdog_message(successor_.get(), inode_id, std::array{file.descriptor.get()},
+                                    file.slot_index);
   }
 
+  pid_t mount_id_;
   WatchedFiles files_;
   FileDescriptor successor_;  // Its process holds the files beyond RLIMIT_NOFILE.
   std::atomic<std::size_t>* next_file_index_ = map_shared_value<std::atomic<std::size_t>>();
@@ -174,6 +242,8 @@ class WatchdogProcess {
 Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start() {
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
+  auto file_table = SharedFileTable::create();
+  RAMVOL_RETURN_IF_ERROR(file_table);
   auto* state = map_shared_value<SharedState>();
   if (state == nullptr) {
     return make_system_error("map the memory of a reader's watchdog");
@@ -181,13 +251,15 @@ Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start() {
   std::unique_ptr<PageWatchdog> self(new PageWatchdog);
   self->shared_state_ = state;
   self->socket_ = std::move(sockets->first);
+  self->file_table_ = std::move(*file_table);
+  const pid_t mount_id = getpid();
   self->child_id_ = fork();
   if (self->child_id_ < 0) {
     return make_system_error("fork a reader's watchdog");
   }
   if (self->child_id_ == 0) {
     isolate_watchdog(sockets->second.get());
-    WatchdogProcess().watch_mount(*self->shared_state_);
+    WatchdogProcess(mount_id).watch_mount(*self->shared_state_, *self->file_table_);
   }
   return self;
 }
@@ -213,9 +285,11 @@ void PageWatchdog::add_file(ProbePool& probes, InodeId inode_id, Completion call
     return;
   }
   probes.submit_task(
-      [inode_id, socket = socket_.get()](InodeProbe& probe) {
+      [inode_id, socket = socket_.get(),
+       slot_index = file_table_->find_slot_index(inode_id)](InodeProbe& probe) {
         return probe.use_open_file(inode_id, [&](int descriptor) {
-          return deliver_watchdog_message(socket, inode_id, {&descriptor, 1}) ? 0 : EPIPE;
+          return deliver_watchdog_message(socket, inode_id, {&descriptor, 1}, slot_index) ? 0
+                                                                                          : EPIPE;
         });
       },
       [this, inode_id](int error) {
@@ -243,6 +317,12 @@ void PageWatchdog::remove_file(InodeId inode_id) {
 }
 
 void PageWatchdog::set_expiry_time(Time time) { shared_state_->expiry_time = time; }
+
+void PageWatchdog::set_size_expiry_time(Time time) { shared_state_->size_expiry_time = time; }
+
+void PageWatchdog::set_fuse_descriptor(int descriptor) {
+  shared_state_->fuse_descriptor = descriptor;
+}
 
 Time PageWatchdog::poll() {
   for (; !unsent_removals_.empty(); unsent_removals_.pop_front()) {

@@ -5,6 +5,9 @@
 // drops them without a request. A notification would need /dev/fuse, and a process that waits for a
 // page while it holds that device can never be killed. A child whose descriptor table is full
 // passes further files to a child of its own.
+//
+// For a paused mount it also raises the sizes of the open files; see SharedFileTable. That
+// notification waits for no page, and the child borrows the mount's /dev/fuse only for that moment.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +15,7 @@
 #include <deque>
 
 #include "mount/kernel_workarounds/probe_pool.h"
+#include "mount/reader/shared_file_table.h"
 
 namespace ramvol {
 
@@ -34,6 +38,10 @@ class PageWatchdog {
   void remove_file(InodeId inode_id);
   // `time` is when the mount itself starts to drop the pages, or kNever if none needs that.
   void set_expiry_time(Time time);
+  // The same, but it stays until the mount has also raised the sizes.
+  void set_size_expiry_time(Time time);
+  void set_fuse_descriptor(int descriptor);
+  [[nodiscard]] SharedFileTable& get_file_table() const { return *file_table_; }
   // Returns when to call again.
   Time poll();
 
@@ -47,6 +55,7 @@ class PageWatchdog {
   PageWatchdog() = default;
 
   SharedState* shared_state_ = nullptr;
+  std::unique_ptr<SharedFileTable> file_table_;
   FileDescriptor socket_;
   pid_t child_id_ = -1;
   absl::flat_hash_map<InodeId, File> files_;

@@ -28,6 +28,10 @@ void handle_lookup_of_any_thread(fuse_req_t handle, fuse_ino_t parent_id, const 
     return;
   }
   mount.inode_updater->get_view().add_reference(inode_id);
+  if (!S_ISDIR(status->mode) && parent_id != kPrivateDirectoryId) {
+    mount.inode_updater->get_view().record_file_name({parent_id, name}, inode_id);
+    mount.inode_updater->get_change_applier().record_private_name(inode_id);
+  }
   reply_probe_entry(request, parent_id, name, *status);
 }
 

@@ -24,11 +24,6 @@ InodeUpdater& get_updater(const FuseRequest& request) { return *get_reader(reque
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
 
-bool is_from_interceptor(const FuseRequest& request) {
-  const ReadInterceptor* interceptor = get_updater(request).get_interceptor();
-  return interceptor != nullptr && request.is_from_thread(interceptor->get_thread_id());
-}
-
 // After ESTALE the kernel repeats the path walk, and so reaches the successor of a replaced
 // directory.
 void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
@@ -54,10 +49,13 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     if (status) {
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
     } else {
-      // A directory that has been reclaimed has no entries. The probe would retry after ESTALE.
-      const bool is_reclaimed =
-          is_probe || request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
-      const int error = status.error() == ESTALE && is_reclaimed ? ENOENT : status.error();
+      // A directory that has been reclaimed has no entries. A probe looks up only to drop a name,
+      // which Linux 7.3.0 keeps after any other error.
+      const bool is_missing =
+          is_probe ? status.error() == ESTALE || status.error() == ENAMETOOLONG
+                   : status.error() == ESTALE &&
+                         request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
+      const int error = is_missing ? ENOENT : status.error();
       is_path_walk ? reply_walk_error(request, parent_id, error) : request.reply_error(error);
     }
   };
@@ -85,9 +83,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
     status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
   };
   get_view(request).record_walk(request.get_thread_id());
-  // Setting the interceptor's mark must not fail because the volume is unavailable at that moment.
-  get_updater(request).synchronize_inode(inode_id, /*has_confirmed=*/is_from_interceptor(request),
-                                         reply);
+  get_updater(request).synchronize_inode(inode_id, reply);
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
@@ -96,8 +92,7 @@ void handle_poll(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_
   const FuseRequest request(handle);
   fuse_pollhandle_destroy(poll_handle);
   get_updater(request).synchronize_inode(
-      inode_id, /*has_confirmed=*/false,
-      request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
+      inode_id, request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
         fuse_reply_poll(request.get_handle(), POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
       }));
 }
@@ -118,20 +113,10 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     return;
   }
   // After ESTALE the kernel looks the path up again.
-  if (!is_from_interceptor(request) &&
-      request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
+  if (request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
     request.reply_error(ESTALE);
     return;
   }
-  SpeculativeReader& reader = get_updater(request).get_speculative_reader();
-  if (is_from_interceptor(request)) {
-    reply.keep_cache = 1;
-    get_updater(request).get_interceptor()->set_event_value(reader.start_speculation(inode_id));
-    get_updater(request).reopen_file(inode_id);
-    fuse_reply_open(handle, &reply);
-    return;
-  }
-  reader.record_open(inode_id);
   get_updater(request).open_file(inode_id, [=](int error) {
     if (error == 0) {
       fuse_reply_open(handle, &reply);
@@ -157,11 +142,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   if (file_info->lock_owner == 0) {  // Only a direct read has an owner.
     get_updater(request).get_page_reader().read_pages(range, reply);
   } else {
-    ReadInterceptor* interceptor = get_updater(request).get_interceptor();
-    const pid_t thread_id = request.get_thread_id();
     get_updater(request).get_direct_reader().read_file(
-        thread_id, interceptor == nullptr ? std::nullopt : interceptor->record_request(thread_id),
-        range, [=](const FileResult<Bytes>& data) {
+        request.get_thread_id(), range, [=](const FileResult<Bytes>& data) {
           get_updater(request).complete_read(inode_id, data, reply);
         });
   }

@@ -9,8 +9,8 @@
 namespace ramvol {
 namespace {
 
-// After this, the registration of an ending reader is left to expire.
-constexpr Duration kDeregistrationTimeout = 500ms;
+// After this, the session of an ending reader is left to expire.
+constexpr Duration kSessionEndTimeout = 500ms;
 
 }  // namespace
 
@@ -35,16 +35,14 @@ ReaderMount::ReaderMount(const MountContext& context,
                          std::unique_ptr<PageWatchdog> watchdog)
     : MountBackend(context, CacheTimeouts()),
       error_handler_(context.error_handler),
-      watchdog_(std::move(watchdog)) {
+      watchdog_(std::move(watchdog)),
+      reader_session_(*loaded_file_system) {
   file_system = std::move(loaded_file_system);
 }
 
 // The watchdog outlives the session, so that no page outlives both.
 ReaderMount::~ReaderMount() {
   file_system.reset();
-  if (inode_updater && inode_updater->get_interceptor() != nullptr) {
-    affinity.remove_companion(inode_updater->get_interceptor()->get_thread_id());
-  }
   inode_updater.reset();
   probes.reset();
   unwatch_requests();
@@ -53,6 +51,25 @@ ReaderMount::~ReaderMount() {
 }
 
 Result<void> ReaderMount::start() {
+  RAMVOL_RETURN_IF_ERROR(run_until_complete(
+      loop, [this](Callback<void> callback) { reader_session_.start(std::move(callback)); }));
+  const Result<void> result = start_serving();
+  if (!result) {
+    end_reader_session();
+  }
+  return result;
+}
+
+// A session that is left to time out would delay the writer.
+void ReaderMount::end_reader_session() {
+  reader_session_.stop();
+  for (const Time deadline = loop.get_time() + kSessionEndTimeout;
+       !reader_session_.has_ended() && loop.get_time() < deadline;) {
+    loop.run_once(1ms);
+  }
+}
+
+Result<void> ReaderMount::start_serving() {
   fuse_lowlevel_ops operations = make_read_only_operations();
   add_reader_handlers(operations);
   add_probe_handlers(operations, *this);
@@ -67,14 +84,13 @@ Result<void> ReaderMount::start() {
     errno = thread.error();
     return make_system_error("start the thread that drops a reader's pages");
   }
+  watchdog_->set_fuse_descriptor(session->get_descriptor());
   probes->share_descriptor(watchdog_->get_descriptor());
-  inode_updater = std::make_unique<InodeUpdater>(loop, *file_system, *prefetcher, *session, *probes,
-                                                 *watchdog_, std::move(*thread));
+  inode_updater = std::make_unique<InodeUpdater>(loop, *file_system, reader_session_, *prefetcher,
+                                                 *session, *probes, *watchdog_, std::move(*thread),
+                                                 options.lease_observer);
   RAMVOL_RETURN_IF_ERROR(
       loop.watch_descriptor(watchdog_->get_descriptor(), [this] { handle_watchdog_exit(); }));
-  if (const ReadInterceptor* interceptor = inode_updater->get_interceptor()) {
-    affinity.add_companion(interceptor->get_thread_id());
-  }
   return {};
 }
 
@@ -103,10 +119,7 @@ Result<void> ReaderMount::stop() {
   while (!probes->is_idle()) {
     loop.run_once();
   }
-  for (const Time deadline = loop.get_time() + kDeregistrationTimeout;
-       !inode_updater->end_registration() && loop.get_time() < deadline;) {
-    loop.run_once(1ms);
-  }
+  end_reader_session();
   return drain_requests();
 }
 

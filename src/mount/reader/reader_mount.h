@@ -29,10 +29,13 @@ class ReaderMount final : public MountBackend {
   ReaderMount(const MountContext& context, std::unique_ptr<FileSystem> loaded_file_system,
               std::unique_ptr<PageWatchdog> watchdog);
 
+  Result<void> start_serving();
+  void end_reader_session();
   void handle_watchdog_exit();
 
   const std::function<void(const Error&)>& error_handler_;
   std::unique_ptr<PageWatchdog> watchdog_;
+  ReaderSession reader_session_;
 };
 
 inline ReaderMount& get_reader(const FuseRequest& request) {

@@ -22,11 +22,10 @@ bool ReaderService::check_leadership() {
   if (!leadership_ && leader != nullptr && leader->is_serving()) {
     const RaftState& state = raft_.get_state();
     const Duration now = context_.raft.get_running_time();
-    leadership_ = std::make_unique<Leadership>(
-        Leadership{leader->get_leadership_id(),
-                   SessionTable(state.store.sessions.get_records(), state.store.get_applied_index(),
-                                now, state.get_group_time()),
-                   now + (get_volume_state().reader_expiry_time - state.get_group_time())});
+    leadership_ = std::make_unique<Leadership>(Leadership{
+        leader->get_leadership_id(),
+        SessionTable(state.store.sessions.get_records(), state.store.get_applied_index(), now),
+        now + (get_volume_state().reader_expiry_time - state.get_group_time())});
   }
   return leadership_ != nullptr;
 }
@@ -197,8 +196,7 @@ bool ReaderService::append_entries() {
     return needs_digest;
   }
   Leader& leader = *raft_.get_leader();
-  const bool is_complete = leadership_->table.append_records([&](SessionRecord record) {
-    record.entry_time = raft_.get_state().get_group_time();
+  const bool is_complete = leadership_->table.append_records([&](const SessionRecord& record) {
     return leader.can_append(0)
                ? std::optional(leader.append_entry({.kind = EntryKind::kReaderSession},
                                                    get_record_bytes(record), {}))

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kSessionHeapBytes = 320;  // With the node of the map.
 constexpr std::size_t kInodeHeapBytes = 12;     // In a B-tree whose nodes are two thirds full.
+// How often a new leader logs the silence of a session that has not reported to it.
+constexpr Duration kSilenceLogInterval = 500ms;
 
 bool has_reached(const ReaderPosition& position, const ReaderPosition& target) {
   return position.write_index >= target.write_index && position.hold_round >= target.hold_round;
@@ -21,30 +23,32 @@ void advance_position(ReaderPosition& position, const ReaderPosition& target) {
 
 }  // namespace
 
-std::uint64_t SessionTable::Session::get_record_flags() const {
-  return phase != Phase::kLive
-             ? SessionRecord::kHasEnded
-             : (has_lease ? 0 : SessionRecord::kIsSuspended) |
-                   (sender.has_read_only_token ? SessionRecord::kHasReadOnlyToken : 0);
+SessionRecord SessionTable::Session::get_record(std::uint64_t reader_id) const {
+  if (phase != Phase::kLive) {
+    return {reader_id, SessionRecord::kHasEnded};
+  }
+  return {reader_id,
+          (has_lease ? 0 : SessionRecord::kIsSuspended) |
+              (sender.has_read_only_token ? SessionRecord::kHasReadOnlyToken : 0),
+          silence_duration};
 }
 
-// The previous leader may have renewed a lease just before this one started, so each lease gets its
-// full duration. Group time follows any clock that jumps ahead, so it only shortens the timeout of
-// a session that was already silent. That keeps a series of restarts from renewing a dead reader.
+// The previous leader may have renewed a lease just before this one started. Only the logged
+// silence counts, and not the age of the record, because group time follows any clock that jumps
+// ahead.
 SessionTable::SessionTable(std::span<const SessionRecord> records, LogIndex start_index,
-                           Duration now, GroupTime group_time)
+                           Duration now)
     : start_index_(start_index), applied_index_(start_index) {
   for (const SessionRecord& record : records) {
     const bool has_lease = !record.has_flag(SessionRecord::kIsSuspended);
-    const Duration silence =
-        has_lease ? Duration::zero() : kReaderLeaseDuration + (group_time - record.entry_time);
+    const Duration poll_time = now - record.silence_duration;
     sessions_[record.reader_id] = {
         .sender = {.has_read_only_token = record.has_flag(SessionRecord::kHasReadOnlyToken)},
-        .poll_time = now,
-        .lease_expiry_time = has_lease ? now + kReaderLeaseDuration : now,
-        .expiry_time = now + std::clamp(kReaderSessionTimeout - silence, kReaderLeaseDuration,
-                                        kReaderSessionTimeout),
-        .appended_flags = record.flags,
+        .poll_time = poll_time,
+        .silence_duration = record.silence_duration,
+        .lease_expiry_time = has_lease ? poll_time + kReaderLeaseDuration : now,
+        .expiry_time = poll_time + kReaderSessionTimeout,
+        .appended_record = record,
         .has_lease = has_lease};
   }
 }
@@ -92,6 +96,7 @@ bool SessionTable::record_poll(const Sender& sender, const SessionPoll& poll,
   session.sequence = poll.sequence;
   session.current_index = poll.current_index;
   session.poll_time = now;
+  session.silence_duration = {};
   session.expiry_time = now + kReaderSessionTimeout;
   if (poll.has_flag(SessionPoll::kRenewsLease)) {
     session.lease_expiry_time = now + kReaderLeaseDuration;
@@ -169,9 +174,15 @@ void SessionTable::expire_sessions(Duration now,
     if (session.has_lease && now >= session.lease_expiry_time) {
       mark_rare_branch("volume.reader_lease_expired");
       session.has_lease = false;
+      session.silence_duration = now - session.poll_time;
       changed_ids_.insert(reader_id);
     }
     if (session.phase == Phase::kLive) {
+      if (session.sequence == 0 &&
+          now - session.poll_time >= session.silence_duration + kSilenceLogInterval) {
+        session.silence_duration = now - session.poll_time;
+        changed_ids_.insert(reader_id);
+      }
       if (session.sequence > 0 && !is_connection_open(session.sender.connection_id)) {
         session.expiry_time = std::min(session.expiry_time, now + kReaderLeaseDuration);
       }
@@ -190,15 +201,16 @@ bool SessionTable::append_records(
     absl::FunctionRef<std::optional<LogIndex>(SessionRecord)> append_entry) {
   for (; !changed_ids_.empty(); changed_ids_.erase(changed_ids_.begin())) {
     Session& session = sessions_.at(*changed_ids_.begin());
-    const std::uint64_t flags = session.get_record_flags();
-    if (flags == session.appended_flags || (session.phase == Phase::kEnding && session.has_lease)) {
+    const SessionRecord record = session.get_record(*changed_ids_.begin());
+    if (record == session.appended_record ||
+        (session.phase == Phase::kEnding && session.has_lease)) {
       continue;
     }
-    const std::optional<LogIndex> index = append_entry({*changed_ids_.begin(), flags});
+    const std::optional<LogIndex> index = append_entry(record);
     if (!index) {
       return false;
     }
-    session.appended_flags = flags;
+    session.appended_record = record;
     session.entry_index = *index;
   }
   return true;
@@ -208,7 +220,8 @@ void SessionTable::record_applied_index(LogIndex applied_index, Duration now) {
   applied_index_ = applied_index;
   absl::erase_if(ending_ids_, [&](std::uint64_t reader_id) {
     Session& session = sessions_.at(reader_id);
-    if (session.appended_flags != SessionRecord::kHasEnded || session.entry_index > applied_index) {
+    if (session.appended_record != session.get_record(reader_id) ||
+        session.entry_index > applied_index) {
       return false;
     }
     session.phase = Phase::kEnded;
@@ -232,7 +245,7 @@ std::optional<SessionPollResult::State> SessionTable::find_state(std::uint64_t r
   }
   const Session& session = entry->second;
   const bool is_applied = session.phase == Phase::kLive && session.entry_index <= applied_index_ &&
-                          session.appended_flags == session.get_record_flags();
+                          session.appended_record == session.get_record(reader_id);
   return is_applied ? std::optional(SessionPollResult::State::kLive) : std::nullopt;
 }
 

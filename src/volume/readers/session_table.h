@@ -39,8 +39,7 @@ class SessionTable {
   };
 
   // `records` are those of the log up to `start_index`, which includes the leader's first entry.
-  SessionTable(std::span<const SessionRecord> records, LogIndex start_index, Duration now,
-               GroupTime group_time);
+  SessionTable(std::span<const SessionRecord> records, LogIndex start_index, Duration now);
 
   // Returns false if `poll` would start a session beyond the limits. Ignores a poll that a later
   // one has overtaken, and one of a session that has ended.
@@ -86,7 +85,7 @@ class SessionTable {
   struct Session {
     [[nodiscard]] bool is_blocking() const { return phase != Phase::kEnded && has_lease; }
     [[nodiscard]] bool uses_all_inodes() const { return !has_reported || has_overflowed; }
-    [[nodiscard]] std::uint64_t get_record_flags() const;
+    [[nodiscard]] SessionRecord get_record(std::uint64_t reader_id) const;
 
     Sender sender;  // Has the connection of the last poll.
     std::uint64_t sequence = 0;
@@ -98,13 +97,14 @@ class SessionTable {
     absl::btree_set<std::uint64_t> orphan_ids;
 
     Duration poll_time{};
+    Duration silence_duration{};  // For its next record.
     Duration lease_expiry_time{};
     Duration expiry_time{};       // In Phase::kEnded: when this struct is erased.
     ReaderPosition due_position;  // The session ends unless it has applied this by due_time.
     std::optional<Duration> due_time;
 
-    std::optional<std::uint64_t> appended_flags;  // Of its last record in the log.
-    LogIndex entry_index = 0;                     // Of that record, or 0 before this leadership.
+    std::optional<SessionRecord> appended_record;  // Its last one in the log.
+    LogIndex entry_index = 0;                      // Of that record, or 0 before this leadership.
     Phase phase = Phase::kLive;
     bool has_lease = true;
     bool has_reported = false;  // All its registrations have arrived.

@@ -56,10 +56,9 @@ class RecordingVolumeIo : public ClockedVolumeIo {
   [[nodiscard]] bool has_readers() const override {
     return volume_io_ && dynamic_cast<ClockedVolumeIo&>(*volume_io_).has_readers();
   }
-  void watch_writes(std::uint64_t log_index, std::function<void()> callback) override {
-    if (volume_io_) {
-      dynamic_cast<ClockedVolumeIo&>(*volume_io_).watch_writes(log_index, std::move(callback));
-    }
+  ReaderSessionIo* get_reader_session_io() override {
+    return volume_io_ ? dynamic_cast<ClockedVolumeIo&>(*volume_io_).get_reader_session_io()
+                      : nullptr;
   }
 
  private:

@@ -106,9 +106,6 @@ class BlockReader : public Actor {
       if (random_.draw_boolean(is_success ? 0.02 : 0.5)) {
         return end_attachment();
       }
-      if (random_.draw_boolean(0.1)) {
-        volume_io_->watch_writes(last_log_index_.value_or(0), [this] { submit_extra_read(); });
-      }
       schedule_step([this] { start_work(); });
     });
   }

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "fs/file_system.h"
+#include "sim/cluster/simulated_kernel.h"
 #include "sim/random/actor.h"
 
 namespace ramvol::sim {
@@ -29,6 +30,7 @@ class FileActor : public Actor, private Poller {
   };
 
   virtual void handle_mount() = 0;
+  virtual Time poll_kernel() { return kNever; }
 
   // Returns whether `result` is a success. Otherwise checks the error, and ends the attachment.
   template <typename T>
@@ -90,6 +92,11 @@ class FileActor : public Actor, private Poller {
         });
   }
 
+  void reset_work() override {
+    client_.get_runtime().remove_poller(*this);
+    file_system_.reset();
+  }
+
   std::unique_ptr<FileSystem> file_system_;
   WriterMode mode_ = WriterMode::kStrict;
 
@@ -104,46 +111,137 @@ class FileActor : public Actor, private Poller {
             : WriterMode::kStrict;
     file_system_ = std::make_unique<FileSystem>(
         volume_io_,
-        FileSystemOptions{.get_time = [&runtime] { return runtime.get_time(); },
-                          .get_wall_time = [] { return Timestamp{}; },
-                          .mode = mode_,
-                          .cache_bytes = random_.draw_log_uniform(1, 1 * kMiB),
-                          .async_buffer_bytes = random_.draw_log_uniform(4 * kKiB, 16 * kMiB),
-                          .orphan_grace_period = random_.draw_duration(1ms, 30s),
-                          .max_old_orphan_count = random_.draw_index(4),
-                          .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB),
-                          .checkpoint_slice_bytes = random_.draw_log_uniform(1, 4 * kKiB)});
+        FileSystemOptions{
+            .get_time = [&runtime] { return runtime.get_time(); },
+            .get_wall_time =
+                [this] { return Timestamp{client_.get_scheduler().get_time().count()}; },
+            .mode = mode_,
+            .cache_bytes = random_.draw_log_uniform(1, 1 * kMiB),
+            .async_buffer_bytes = random_.draw_log_uniform(4 * kKiB, 16 * kMiB),
+            .orphan_grace_period = random_.draw_duration(1ms, 30s),
+            .max_old_orphan_count = random_.draw_index(4),
+            .checkpoint_interval_bytes = random_.draw_log_uniform(1, 64 * kKiB),
+            .checkpoint_slice_bytes = random_.draw_log_uniform(1, 4 * kKiB)});
     runtime.add_poller(*this);
     file_system_->load_metadata([this](const Result<void>& result) {
       check_result(result) ? handle_mount() : unmount_volume();
     });
   }
 
-  void reset_work() final {
-    client_.get_runtime().remove_poller(*this);
-    file_system_.reset();
-  }
-
-  Time poll() final { return file_system_->poll(); }
+  Time poll() final { return std::min(file_system_->poll(), poll_kernel()); }
 };
 
+// Has a session, and keeps one file referenced or open for a while.
 class FileReader : public FileActor {
  public:
   explicit FileReader(const ActorContext& context) : FileActor(context, /*is_writer=*/false) {}
 
  private:
-  void handle_mount() override { read_files(random_.draw_log_uniform(1, 16)); }
-
-  void read_files(std::size_t read_count) {
-    if (read_count == 0) {
-      return random_.draw_boolean(0.05) ? unmount_volume()
-                                        : schedule_step([this] { handle_mount(); });
-    }
-    observe_file(random_.draw_index(kFileCount), [=, this](const File& /*file*/) {
-      record_success();
-      client_.post_task([=, this] { read_files(read_count - 1); });
+  void handle_mount() override {
+    kernel_ = std::make_unique<SimulatedKernel>(*file_system_);
+    kernel_->get_session().start([this](const Result<void>& result) {
+      check_result(result) ? start_step() : unmount_volume();
     });
   }
+
+  void reset_work() override {
+    kernel_.reset();
+    held_id_ = 0;
+    FileActor::reset_work();
+  }
+
+  Time poll_kernel() override {
+    if (!kernel_) {
+      return kNever;
+    }
+    check_cached_status();
+    return kernel_->poll();
+  }
+
+  void check_cached_status() {
+    const std::optional<FileStatus> status = kernel_->find_cached_status(held_id_);
+    const auto acknowledged = volume_.acknowledged_times.find(held_id_);
+    if (status && acknowledged != volume_.acknowledged_times.end() &&
+        status->modification_time.seconds < acknowledged->second.seconds &&
+        workload_.has_safe_lease(client_)) {
+      client_.get_scheduler().report_violation(
+          "{} caches inode_id={} of volume_id={} from before an acknowledged change",
+          client_.get_name(), held_id_, volume_.volume_id);
+    }
+  }
+
+  void start_step() {
+    if (held_id_ == 0 || random_.draw_boolean(0.15)) {
+      hold_file();
+    } else {
+      check_held_file();
+    }
+  }
+
+  void hold_file() {
+    kernel_->forget_inode(std::exchange(held_id_, 0));
+    session_id_ = kernel_->get_session().find_session_id();
+    const auto handle_open = [this](const FileResult<void>& result) {
+      result || result.error() == ESTALE ? check_held_file() : finish_call(result);
+    };
+    const auto handle_lookup = [=, this](const FileResult<FileStatus>& status) {
+      if (!status) {
+        return finish_call(status.error() == ENOENT ? FileResult<void>()
+                                                    : tl::unexpected(status.error()));
+      }
+      held_id_ = status->inode_id;
+      kernel_->add_reference(held_id_);
+      random_.draw_boolean(0.7) ? kernel_->open_file(held_id_, handle_open) : finish_call({});
+    };
+    file_system_->look_up_entry(kRootCaller, get_entry_name(random_.draw_index(kFileCount)),
+                                handle_lookup);
+  }
+
+  // Only the end of its session lets the writer delete a held file. The next poll shows that end.
+  void check_held_file() {
+    file_system_->get_status(kRootCaller, held_id_, [this](const FileResult<FileStatus>& status) {
+      if (status || status.error() != ESTALE || file_system_->get_last_error()) {
+        return finish_call(status.map([](const FileStatus&) {}));
+      }
+      mark_rare_branch("sim.held_file_deleted");
+      kernel_->get_session().confirm_directory(held_id_, [this](const auto& tree) {
+        if (tree && session_id_ && session_id_ == kernel_->get_session().find_session_id()) {
+          client_.get_scheduler().report_violation(
+              "{} has lost inode_id={} of volume_id={}, which its live session holds",
+              client_.get_name(), held_id_, volume_.volume_id);
+        }
+        kernel_->forget_inode(std::exchange(held_id_, 0));
+        finish_call(tree.map([](const FileTree*) {}));
+      });
+    });
+  }
+
+  void finish_call(const FileResult<void>& result) {
+    if (check_file_result(result)) {
+      client_.post_task([this] { read_files(random_.draw_log_uniform(1, 16)); });
+    }
+  }
+
+  void read_files(std::size_t read_count) {
+    if (read_count > 0) {
+      return observe_file(random_.draw_index(kFileCount), [=, this](const File& /*file*/) {
+        record_success();
+        client_.post_task([=, this] { read_files(read_count - 1); });
+      });
+    }
+    if (!random_.draw_boolean(0.05)) {
+      return schedule_step([this] { start_step(); });
+    }
+    if (workload_.is_cooperative() || !random_.draw_boolean(volume_.abandon_probability)) {
+      kernel_->forget_inode(std::exchange(held_id_, 0));
+      kernel_->get_session().stop();
+    }
+    unmount_volume();
+  }
+
+  std::unique_ptr<SimulatedKernel> kernel_;
+  InodeId held_id_ = 0;
+  std::optional<std::uint64_t> session_id_;  // From before the lookup of held_id_.
 };
 
 // Makes one system call at a time, as a process does.
@@ -162,6 +260,7 @@ class FileWriter : public FileActor {
     volume_.max_writer_term = std::max(volume_.max_writer_term, volume_io_->get_info().writer_term);
     versions_ = {};
     has_deferred_change_ = false;
+    change_times_.clear();
     load_file(0);
   }
 
@@ -187,6 +286,12 @@ class FileWriter : public FileActor {
     return volume_io_->get_info().writer_term == volume_.max_writer_term;
   }
 
+  void acknowledge_times() {
+    for (const auto& [inode_id, time] : std::exchange(change_times_, {})) {
+      volume_.acknowledged_times[inode_id] = time;
+    }
+  }
+
   void start_burst() {
     remaining_count_ = random_.draw_log_uniform(1, 12);
     start_operation();
@@ -198,16 +303,18 @@ class FileWriter : public FileActor {
   }
 
   void synchronize_files() {
-    file_system_->await_changes([this](const Result<void>& result) {
-      if (!check_result(result)) {
-        return unmount_volume();
-      }
-      volume_.files.acknowledge_versions(versions_);
-      if (std::exchange(has_deferred_change_, false)) {
-        record_success();
-      }
-      client_.post_task([this] { finish_burst(); });
-    });
+    file_system_->await_changes(
+        file_system_->add_reader_wait(0, [this](const Result<void>& result) {
+          if (!check_result(result)) {
+            return unmount_volume();
+          }
+          volume_.files.acknowledge_versions(versions_);
+          if (std::exchange(has_deferred_change_, false)) {
+            record_success();
+          }
+          acknowledge_times();
+          client_.post_task([this] { finish_burst(); });
+        }));
   }
 
   void start_operation() {
@@ -247,11 +354,16 @@ class FileWriter : public FileActor {
       } else if (!check_file_result(status)) {
         return;
       } else if (change) {
+        if (change->file.inode_id == files_[change->file_index].inode_id &&
+            change->file.content != files_[change->file_index].content) {
+          change_times_[status->inode_id] = status->modification_time;
+        }
         files_[change->file_index] = change->file;
         versions_ = versions;
         has_deferred_change_ = is_deferred;
         if (!is_deferred) {
           volume_.files.acknowledge_versions(versions);
+          acknowledge_times();
           record_success();
         }
       }
@@ -318,7 +430,8 @@ class FileWriter : public FileActor {
   }
 
   std::array<File, kFileCount> files_;
-  FileModel::Versions versions_{};  // Of files_.
+  FileModel::Versions versions_{};             // Of files_.
+  std::map<InodeId, Timestamp> change_times_;  // Of the changes in place that are not acknowledged.
   bool has_deferred_change_ = false;
   std::size_t remaining_count_ = 0;
 };

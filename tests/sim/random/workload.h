@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "fs/file_types.h"
 #include "sim/check/file_model.h"
 #include "sim/cluster/simulated_cluster.h"
 #include "sim/random/request_generator.h"
@@ -26,6 +28,8 @@ struct VolumeWorkload {
   // Only if the actors use the file system.
   FileModel files;
   std::uint64_t max_writer_term = 0;
+  // The modification time of each file's last acknowledged change to its data or size.
+  std::map<InodeId, Timestamp> acknowledged_times;
 
   // The operator sets these before it tries, so they say which errors are legitimate.
   bool may_be_sealed = false;
@@ -60,6 +64,12 @@ class Workload {
 
   // Returns whether the client stops at its own deadline, and the clocks make that deadline safe.
   [[nodiscard]] bool has_local_deadline(const SimulatedClient& client) const;
+
+  // Returns whether the clocks make the lease of a reader on this client safe.
+  [[nodiscard]] bool has_safe_lease(const SimulatedClient& client) const {
+    return options_.cluster.max_clock_rate_error <= kMaxAccurateClockRateError &&
+           client.get_freeze_end_time() == SimulatedTime::min();
+  }
 
   // A recovered root does not know a volume of which no replica is left.
   [[nodiscard]] bool may_be_missing(const VolumeWorkload& volume) const;

@@ -183,8 +183,7 @@ class TimeoutAfterReaderWait : public GroupTest {
     const SimulatedTime end_time = cluster.get_time() + kReaderLeaseDuration;
     while (cluster.get_time() < end_time) {
       const auto query = writer.get_client().start_operation<bool>([this](Callback<bool> callback) {
-        writer.get_volume_io()->get_wrapped_volume_io().get_registration_io()->await_readers(
-            {}, std::move(callback));
+        writer.get_volume_io()->get_reader_session_io()->await_readers({}, std::move(callback));
       });
       std::ignore =
           cluster.wait_until([&] { return query.is_ready(); }, end_time - cluster.get_time());

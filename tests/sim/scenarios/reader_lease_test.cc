@@ -1,28 +1,22 @@
 // A new leader waits for the lease of a reader that cannot report to it, whatever the clocks do.
 // A stalled data connection does not delay the renewal of a lease.
+#include "sim/cluster/registered_reader.h"
 #include "sim/scenarios/group_scenario.h"
-#include "wire/legacy_registration.h"
 
 namespace ramvol::sim {
 namespace {
 
-class ReaderLease : public testing::TestWithParam<std::size_t>, protected GroupScenario {
+// The parameter is the feature level: a session has the lease, or else a registration.
+class ReaderLease : public testing::TestWithParam<std::uint32_t>, protected GroupScenario {
  protected:
   static constexpr std::uint64_t kStreamId = 7;
 
-  ReaderLease() { renew_lease(); }
+  ReaderLease() : GroupScenario({.node_count = 5, .feature_level = GetParam()}) { renew_lease(); }
 
-  void renew_lease() {
-    EXPECT_OK(reader.get_client()
-                  .start_operation<std::optional<LogIndex>>([&](const auto& callback) {
-                    get_io(reader).report_files({{kStreamId, kStreamId}}, /*current_index=*/0,
-                                                /*renews_lease=*/true, callback);
-                  })
-                  .wait_for_result());
-  }
+  void renew_lease() { registered_reader.renew_lease(); }
 
-  static RegistrationIo& get_io(const Attachment& attachment) {
-    return *attachment.get_volume_io()->get_wrapped_volume_io().get_registration_io();
+  static ReaderSessionIo& get_io(const Attachment& attachment) {
+    return *attachment.get_volume_io()->get_reader_session_io();
   }
 
   bool must_next_write_wait() {
@@ -48,23 +42,29 @@ class ReaderLease : public testing::TestWithParam<std::size_t>, protected GroupS
     return {};
   }
 
+  void restart_after_clock_jumps(SimulatedNode& node) {
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      auto& clock = node.get_clock();
+      clock.reset_time(clock.read_time() + (restart_count == 0 ? 5s : 2s));
+      node_a.crash_daemon();
+
+      EXPECT_TRUE(must_next_write_wait()) << "restart_count=" << restart_count;
+    }
+  }
+
   const Attachment reader = cluster.attach_reader(volume_id).value();
+  RegisteredReader registered_reader{reader, kStreamId};
 };
 
-// The parameter is the index of the faulty node. Node 0 leads.
-TEST_P(ReaderLease, IsNotShortenedByAClockJump) {
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    auto& clock = cluster.get_node(GetParam()).get_clock();
-    clock.reset_time(clock.read_time() + (restart_count == 0 ? 5s : 2s));
-    node_a.crash_daemon();
+const auto kFeatureLevels =
+    testing::Values(kReaderSessionFeatureLevel - 1, kReaderSessionFeatureLevel);
+INSTANTIATE_TEST_SUITE_P(Levels, ReaderLease, kFeatureLevels);
 
-    EXPECT_TRUE(must_next_write_wait()) << "restart_count=" << restart_count;
-  }
-}
+TEST_P(ReaderLease, IsNotShortenedByAJumpOfTheLeadersClock) { restart_after_clock_jumps(node_a); }
 
-INSTANTIATE_TEST_SUITE_P(Nodes, ReaderLease, testing::Values(0, 2));
+TEST_P(ReaderLease, IsNotShortenedByAJumpOfAFollowersClock) { restart_after_clock_jumps(node_c); }
 
-TEST_F(ReaderLease, IsNotShortenedBecauseItsReaderWasMissing) {
+TEST_P(ReaderLease, IsNotShortenedBecauseItsReaderWasMissing) {
   node_a.crash_daemon();
   ASSERT_TRUE(must_next_write_wait());
   cluster.advance_time(1400ms);
@@ -75,7 +75,7 @@ TEST_F(ReaderLease, IsNotShortenedBecauseItsReaderWasMissing) {
   EXPECT_TRUE(must_next_write_wait());
 }
 
-TEST_F(ReaderLease, IsNotRenewedByRestarts) {
+TEST_P(ReaderLease, IsNotRenewedByRestarts) {
   for (int restart_count = 0; restart_count < 6; ++restart_count) {
     node_a.crash_daemon();
     cluster.advance_time(1s);
@@ -84,11 +84,11 @@ TEST_F(ReaderLease, IsNotRenewedByRestarts) {
   EXPECT_FALSE(must_next_write_wait());
 }
 
-TEST_F(ReaderLease, OutlastsThePagesDespiteAModeratelyFastClock) {
+TEST_P(ReaderLease, OutlastsThePagesDespiteAModeratelyFastClock) {
   EXPECT_GT(to_seconds(measure_lease_duration(1.25)), to_seconds(kReaderPageTimeout));
 }
 
-TEST_F(ReaderLease, DISABLED_OutlastsThePagesDespiteADoubledClockRate) {
+TEST_P(ReaderLease, DISABLED_OutlastsThePagesDespiteADoubledClockRate) {
   EXPECT_GT(to_seconds(measure_lease_duration(2)), to_seconds(kReaderPageTimeout));
 }
 
@@ -121,16 +121,18 @@ class StalledDataConnection : public ReaderLease {
   }
 };
 
-TEST_F(StalledDataConnection, DoesNotDelayAReport) {
+INSTANTIATE_TEST_SUITE_P(Levels, StalledDataConnection, kFeatureLevels);
+
+TEST_P(StalledDataConnection, DoesNotDelayAReport) {
   for (int report_count = 0; report_count < 3; ++report_count) {
-    cluster.advance_time(kReaderReportInterval);
+    cluster.advance_time(kReaderPollDuration);
     renew_lease();
   }
 
   EXPECT_LT(measure_renewal_time(), kMaxRenewalTime);
 }
 
-TEST_F(StalledDataConnection, NeedsNoHandshakeAfterTheFirstReport) {
+TEST_P(StalledDataConnection, NeedsNoHandshakeAfterTheFirstReport) {
   cluster.advance_time(10ms);
   filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
     return frame.type == FrameType::kHello;

@@ -1,5 +1,7 @@
-// Replicas tell readers of writes promptly, through faults, and at a bounded cost.
+// In a group without sessions, replicas tell readers of writes promptly, through faults, and at a
+// bounded cost.
 #include "sim/cluster/raw_connection.h"
+#include "sim/cluster/registered_reader.h"
 #include "sim/scenarios/group_scenario.h"
 #include "volume/readers/legacy/watch_list.h"
 
@@ -8,7 +10,8 @@ namespace {
 
 constexpr Duration kPromptLag = 5ms;  // The simulated round trip is below 1 ms.
 
-// Alternates between a confirmation and a watch, as a reader's mount does.
+// Alternates between a confirmation and a poll, which becomes a report and a watch,
+// as a reader's mount does.
 class WatchingReader {
  public:
   explicit WatchingReader(Attachment attachment) : attachment_(std::move(attachment)) {
@@ -24,14 +27,16 @@ class WatchingReader {
   void confirm_index() {
     attachment_.get_volume_io()->read_async({}, [this](const Result<ReadResult>& result) {
       log_index = result ? result->log_index : log_index;
-      attachment_.get_volume_io()->watch_writes(log_index, [this] {
-        ++completion_count;
-        confirm_index();
-      });
+      registered_reader_.send_poll(SessionPoll::kMayWait, log_index,
+                                   [this](const auto& /*result*/) {
+                                     ++completion_count;
+                                     confirm_index();
+                                   });
     });
   }
 
   Attachment attachment_;
+  RegisteredReader registered_reader_{attachment_, /*stream_id=*/0};
 };
 
 // `readers` outlives the cluster, which runs callbacks in its final check.
@@ -41,6 +46,8 @@ struct WatchingReaders {
 
 class Watch : public testing::Test, protected WatchingReaders, protected GroupScenario {
  protected:
+  Watch() : GroupScenario({.node_count = 5, .feature_level = kReaderSessionFeatureLevel - 1}) {}
+
   WatchingReader& add_reader(SimulatedClient* client = nullptr) {
     client = client != nullptr ? client : &add_token_holder(volume_id);
     return readers.emplace_back(
@@ -96,28 +103,12 @@ TEST_F(Watch, ReportsEachWritePromptly) {
   EXPECT_LT(measure_max_lag(), kPromptLag);
 }
 
-TEST_F(Watch, CompletesOncePerSecondWithoutWrites) {
+TEST_F(Watch, CompletesPeriodicallyWithoutWrites) {
   const WatchingReader& reader = add_reader();
 
-  cluster.advance_time(10'500ms);  // The writer's renewals are entries, but not writes.
+  cluster.advance_time(10 * kReaderPollDuration + 100ms);
 
   EXPECT_EQ(reader.completion_count, 10);
-}
-
-TEST_F(Watch, IsSharedByTheAttachmentsOfAClient) {
-  SimulatedClient& client = add_token_holder(volume_id);
-  for (int reader_index = 0; reader_index < 10; ++reader_index) {
-    add_reader(&client);
-  }
-  cluster.advance_time(100ms);
-  int request_count = 0;
-  count_watch_requests(request_count);
-
-  EXPECT_LT(measure_lag(), kPromptLag);
-  cluster.advance_time(100ms);
-  clear_frame_filter();
-
-  EXPECT_EQ(request_count, 1);
 }
 
 TEST_F(Watch, ContinuesAfterARestartOfTheLeader) {
@@ -153,17 +144,26 @@ TEST_F(Watch, LeavesASilentLeader) {
   node_a.resume_host();
 }
 
-// One of the followers is on standby, and neither gets a commit index without asking.
-TEST_F(Watch, IsPromptThroughFollowersIfTheLeaderGetsNoWatch) {
-  add_reader();
-  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& receiver, const Frame& frame) {
-    const auto request = parse_client_request(frame);
-    return &receiver == &node_a && request && request->type == RequestType::kWatch;
-  });
-  cluster.advance_time(2s);
+// Release 0.3.0 watches the followers while it knows no leader. One of them is on standby, and
+// neither gets a commit index without asking.
+TEST_F(Watch, IsPromptThroughFollowers) {
+  SimulatedClient& client = add_token_holder(volume_id);
+  std::array connections{RawConnection(client, node_b), RawConnection(client, node_c)};
+  LogIndex noticed_index = 0;
+  for (int write_index = 0; write_index < 20; ++write_index) {
+    ClientRequest request = create_watch_request(writer.write_bytes(0, "old").value().log_index);
+    for (RawConnection& connection : connections) {
+      connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+        noticed_index = std::max(noticed_index, response.log_index);
+      };
+      request.replica_id = get_next(request.replica_id);
+      connection.send_request(request);
+    }
+    cluster.advance_time(20ms + write_index * 67ms);
 
-  EXPECT_LT(measure_max_lag(), kPromptLag);
-  clear_frame_filter();
+    const LogIndex index = writer.write_bytes(0, "new").value().log_index;
+    EXPECT_TRUE(cluster.wait_until([&] { return noticed_index >= index; }, kPromptLag));
+  }
 }
 
 TEST_F(Watch, IsPromptAfterTheClientsPathToTheLeaderIsCut) {
@@ -175,29 +175,6 @@ TEST_F(Watch, IsPromptAfterTheClientsPathToTheLeaderIsCut) {
 
   EXPECT_LT(measure_max_lag(), 2 * kPromptLag);
   network.heal_partitions();
-}
-
-// A daemon answers an unknown type with kDenied for a token, and with kInvalid otherwise.
-TEST_F(Watch, CompletesPeriodicallyIfDaemonsDoNotKnowTheRequest) {
-  int request_count = 0;
-  network.set_packet_editor([&](const Host&, const Host&, Packet& packet) {
-    const auto request = parse_client_request(packet.get_frame());
-    if (request && request->type == RequestType::kWatch) {
-      packet.content[offsetof(ClientRequest, type)] = '\xff';
-      ++request_count;
-    }
-  });
-  const WatchingReader& reader = add_reader();
-  add_reader(&cluster.add_client());
-  cluster.advance_time(100ms);
-  request_count = 0;
-
-  cluster.advance_time(2s);
-
-  EXPECT_EQ(reader.completion_count, 8);
-  EXPECT_EQ(request_count, 2 * 8 * 3);
-  EXPECT_LT(measure_max_lag(), kMaxWatchDelay + kPromptLag);
-  network.set_packet_editor({});
 }
 
 TEST_F(Watch, HasABoundedRateWithManyReadersOfABusyWriter) {

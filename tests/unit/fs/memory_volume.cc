@@ -72,12 +72,6 @@ class MemoryVolume::Attachment : public ClockedVolumeIo {
 
   [[nodiscard]] bool has_readers() const override { return volume_.has_readers; }
 
-  // This volume has no clock, so only a write completes a watch.
-  void watch_writes(std::uint64_t log_index, std::function<void()> callback) override {
-    (log_index < volume_.log_index_ ? volume_.read_steps_ : volume_.watches_)
-        .push_back(std::move(callback));
-  }
-
  private:
   MemoryVolume& volume_;
   std::uint64_t writer_term_;
@@ -152,7 +146,6 @@ Result<WriteResult> MemoryVolume::apply_batch(const WriteBatch& batch, std::uint
     }
   }
   EXPECT_LE(pages_.size() * kPageSize, size_bytes_) << "a real volume would refuse this batch";
-  std::ranges::move(std::exchange(watches_, {}), std::back_inserter(read_steps_));
   return WriteResult{++log_index_, pages_.size() * kPageSize};
 }
 

@@ -70,7 +70,6 @@ class MemoryVolume {
   std::deque<Task> submitted_writes_;
   std::deque<Task> applied_writes_;
   std::deque<Task> read_steps_;
-  std::deque<Task> watches_;
 };
 
 }  // namespace ramvol

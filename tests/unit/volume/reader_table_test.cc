@@ -98,27 +98,9 @@ TEST_F(ReaderTableTest, NewLeaderWaitsHoweverOldTheDigestSeems) {
   EXPECT_FALSE(must_wait(60s + kReaderLeaseDuration));
 }
 
-// A known issue, which tests/system/test_file_reader_limits.py runs.
-TEST_F(ReaderTableTest, DISABLED_TokenClientDelaysOnlyOneWrite) {
-  for (Duration now = 0s; now <= 2 * kReaderLeaseDuration; now += kReaderReportInterval) {
-    table_.record_report({.has_read_only_token = true}, {.reader_id = 7, .renews_lease = 1},
-                         {{0, UINT64_MAX}}, now);
-    EXPECT_EQ(must_wait(now), now < kReaderLeaseDuration);
-  }
-}
-
 TEST_F(ReaderTableTest, ManyReadersPinEveryOpenFile) {
   register_even_streams();
   EXPECT_TRUE(contains_stream(table_.list_streams(0s).pinned_ranges, 1000));
-}
-
-// A known issue: the list has at most kMaxListedRangeCount ranges.
-TEST_F(ReaderTableTest, DISABLED_ManyReadersPinNoOtherStream) {
-  register_even_streams();
-  const StreamRanges ranges = table_.list_streams(0s).pinned_ranges;
-  for (std::uint64_t stream_id = 1001; stream_id < 11'000; stream_id += 2) {
-    ASSERT_FALSE(contains_stream(ranges, stream_id)) << "stream_id=" << stream_id;
-  }
 }
 
 TEST_F(ReaderTableTest, OneConnectionCannotFillTheTable) {

@@ -1,0 +1,47 @@
+#include "client/reader_channel.h"
+
+#include "base/error.h"
+#include "client/verdict_error.h"
+#include "wire/reader_session.h"
+
+namespace ramvol {
+
+void ReaderChannel::submit_call(Call call, std::initializer_list<Bytes> trailer,
+                                Callback<Reply> callback) {
+  const VolumeRoute& route = attachment_channel_->get_route();
+  if (!channel_) {
+    channel_ = std::make_shared<Channel>(dispatcher_, route);
+  }
+  channel_->update_route(route.configuration);
+  for (const Bytes part : trailer) {
+    append_bytes(call.trailer, part);
+  }
+  call.callback = [self = shared_from_this(), callback = std::move(callback)](
+                      const Call& /*call*/, const Result<Reply>& reply) {
+    if (reply) {
+      self->feature_level_ =
+          std::max<std::uint32_t>(self->feature_level_, reply->response.feature_level);
+    }
+    callback(check_verdict(self->channel_->get_route(), reply));
+  };
+  channel_->submit_call(std::move(call));
+}
+
+void ReaderChannel::cancel_calls(RequestType type) {
+  channel_->fail_calls({ErrorCode::kExpired, "the call was cancelled"},
+                       [type](const Call& call) { return call.request.type == type; });
+}
+
+Duration ReaderChannel::get_spent_time() const {
+  return channel_ && !channel_->is_idle()
+             ? std::min(attachment_channel_->get_stall_time(), kReaderLeaseDuration)
+             : Duration::zero();
+}
+
+tl::unexpected<Error> ReaderChannel::make_malformed_error(RequestType type) const {
+  return make_error(ErrorCode::kSystem,
+                    "volume \"{}\" sent a malformed response to request_type={}",
+                    attachment_channel_->get_route().name, type);
+}
+
+}  // namespace ramvol
