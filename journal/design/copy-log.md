@@ -29,5 +29,8 @@ if the log predates the chunk that raised the floor, hence the rule that drops i
 | Spin, 2 terms and 3 entries | 17.1 million states, no violation, 117 s |
 | Eight planted bugs in the model | Each violates a property. Unpinning for any leader needs three terms |
 | 3,001 random seeds | 291 started a copy log, 234 committed through it, 47 dropped one, and 9 supplied entries. None failed because of it |
+| 6,000 more seeds, without a root | 506, 406, 83 and 25 of them did so. All passed |
+| Real processes, with the follower's link at 1 MB/s | A write succeeds after the leader's loss, with over half of the copy left. With 0.3.0 it fails |
 
-Only 9 seeds reach the supply, so that path rests mostly on the model and its scenarios. Membership changes are not in the model.
+Two planted bugs in the code were at first not caught: no scenario had a write between the start of the pass and that of the log, and the third
+voter's copy was too short to be seen. Only 34 seeds reach the supply, so that path rests mostly on the model and its scenarios. Membership changes are not in the model.

@@ -1,4 +1,4 @@
-"""A further fault while a drain or a series of deletions is running."""
+"""A further fault while a drain, a copy or a series of deletions is running."""
 
 import os
 import struct
@@ -69,3 +69,28 @@ def test_unknown_outcome_of_a_deletion_outranks_a_later_refusal(start_cluster):
     wait_until(lambda: "unknown_outcome" in log_path.read_text(), "it had begun", interval=0.005)
     with cluster.pause_daemons(*survivors):
         assert process.wait(90) == 8
+
+
+@pytest.mark.long_fault
+def test_volume_fails_over_while_a_follower_copies(start_cluster):
+    cluster = start_cluster(3, "512MiB", uses_namespaces=True)
+    cluster.create_volume("v", kind="block", size="128MiB")
+    leader = cluster.get_leader("v")
+    survivor, copier = set(cluster.hosts) - {leader}
+    client = cluster.hosts[survivor]
+    data = os.urandom(128 << 20)
+    with cluster.pause_daemons(copier):
+        time.sleep(16)  # The leader keeps its log for a silent follower for 15 s.
+        client.write_volume("v", data)
+        cluster.limit_rate(copier, 1_000_000)  # The copy would take two minutes.
+    wait_until(lambda: client.get_node(copier)["used_bytes"] > 2 << 20, "the copy had begun")
+
+    cluster.kill_anchors(leader)
+
+    client.write_volume("v", b"new")
+    assert client.read_volume("v", 4096) == b"new" + data[3:4096]
+    client.wait_for_volume_state("v", "degraded", timeout=10)
+    assert client.get_node(copier)["used_bytes"] < len(data) // 2
+    cluster.remove_rate_limit(copier)
+    wait_until(lambda: client.get_node(copier)["used_bytes"] >= len(data), "the copy had ended")
+    assert client.read_volume("v", len(data)) == b"new" + data[3:]
