@@ -13,6 +13,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [What a reader's kernel answers alone](design/reader-kernel-state.md)
 - [Pages and paths that a mount's kernel keeps](design/reader-page-cache.md)
 - [Pushing changes to readers](design/pushed-changes.md)
+- [One session for each live reader](design/reader-sessions.md)
 - [A lease on names, and a fence in the recovery](design/root-lease.md)
 - [One confirmation for each system call](design/shared-confirmations.md)
 - [Extended attributes without a request for each write](design/extended-attributes.md)

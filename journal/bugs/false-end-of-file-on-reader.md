@@ -1,5 +1,7 @@
 # A reader reported a false end of file
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). Readers no longer use fanotify.
+
 **Found by** independent, model-run tests: a history check, a test of the mount, and a check of the documents.
 
 **Symptom.** On a reader that root had mounted, `sendfile` and `io_submit` returned 0 for acknowledged bytes while no majority

@@ -1,5 +1,7 @@
 # A dead reader caused ENOSPC after a short stall of the leader
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). A hold round replaces the ages of reports, which fixes the open case.
+
 **Found by** a model-run repetition of the reader's tests, with random pauses of the daemons of up to 0.15 s.
 
 **Symptom.** `test_dead_reader_causes_no_enospc` failed 4 of 4 times.

@@ -1,5 +1,7 @@
 # A file lease, or many directory moves, stopped a reader
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). The open entry is fixed, since readers no longer use fanotify.
+
 **Found by** an independent, model-run test of the mount.
 
 | Symptom | Cause | Fix |

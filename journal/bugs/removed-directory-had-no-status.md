@@ -1,5 +1,7 @@
 # On a reader, a removed directory had no status
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). The open cases are fixed.
+
 **Found by** a model-run review of the journal.
 
 **Symptom.** `fstat` of a removed directory gave `ENOENT` if the reader had ever visited a subdirectory, and `ESTALE` once the writer had reused its space.

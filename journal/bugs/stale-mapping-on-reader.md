@@ -1,5 +1,7 @@
 # A reader's mapping lagged behind an acknowledged write
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). Sessions replace the registrations and fanotify, and fix `getcwd` and the size on a paused mount.
+
 **Found by** independent, model-run tests of the mount and of the documents.
 
 **Symptom.** 472 of 500 loads right after `pwrite` and `fsync` returned the previous version. The sizes that `FIONREAD` and `copy_file_range` use lagged too,

@@ -1,5 +1,7 @@
 # `sendfile` is stale on a reader that gets no fanotify group
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). Readers no longer use fanotify.
+
 **Found by** a model-run reading of the source. The test below first showed it.
 
 **Symptom.** On a reader that root had mounted, `sendfile` returned 0 for an acknowledged byte.

@@ -1,5 +1,7 @@
 # A reader's read of 1 MiB mixed two writes
 
+**Partly superseded** by [reader sessions](../design/reader-sessions.md). The proof no longer uses fanotify, and covers `readv` without root.
+
 **Found by** an independent, model-run test of the mount.
 
 **Symptom.** Beside a writer that replaced a file with whole writes, 39% of the reads of 1 MiB into a buffer from `malloc` had the start of one write and the end of another.

@@ -1,5 +1,7 @@
 # Pushing changes to readers
 
+**Partly superseded** by [reader sessions](reader-sessions.md). Watches now serve only groups below feature level 3, and readers of 0.3.0.
+
 **Problem.** The kernel serves a resident mapped page, and on some kernels `sendfile` and `splice`, without a request to
 the mount. A reader confirmed its tree every 250 ms to invalidate those pages, so such an access lagged up to 270 ms behind
 an acknowledged write. Polling every few milliseconds would cost every idle reader hundreds of requests each second.
