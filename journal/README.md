@@ -30,6 +30,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [Two separate faults of single replicas restarted a ttl](bugs/minority-faults-restart-ttl.md)
 - [Every user of a machine could read a job's volume](bugs/other-users-read-a-job.md)
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
+- [A job that started cold replaced an intact version](bugs/cold-job-replaced-version.md)
+- [Intercepting `syncfs` with seccomp: tried, and not adopted](design/seccomp-syncfs.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)
 
 ## The time of a job

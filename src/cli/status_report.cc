@@ -67,7 +67,12 @@ std::string format_qualified_name(const std::string& tenant_name, const std::str
 std::string get_display_name(const control::NodeSummary& node) { return node.name(); }
 
 std::string get_display_name(const control::VolumeSummary& volume) {
-  return format_qualified_name(volume.tenant(), volume.name());
+  if (!volume.clone_key().empty()) {
+    return "a job's clone of cache " + format_qualified_name(volume.tenant(), volume.clone_key());
+  }
+  const std::string name = format_qualified_name(volume.tenant(), volume.name());
+  return volume.cache_key().empty() ? name
+                                    : fmt::format("{} of cache {}", name, volume.cache_key());
 }
 
 std::string describe_tenants(const control::TenantStatus& status) {

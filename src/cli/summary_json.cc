@@ -93,6 +93,7 @@ Json convert_to_json(const control::VolumeSummary& volume) {
           {"layers", std::vector(volume.layers().begin(), volume.layers().end())},
           {"deleted", volume.deleted()},
           {"cache_key", convert_empty_to_null(volume.cache_key())},
+          {"clone_key", convert_empty_to_null(volume.clone_key())},
           {"possibly_incomplete", volume.possibly_incomplete()},
           {"ttl_seconds", volume.ttl_ns() == 0
                               ? Json()

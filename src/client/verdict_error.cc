@@ -40,9 +40,12 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
       return make_error(ErrorCode::kReadOnly, "volume \"{}\" is sealed; attach it for reading",
                         route.name);
     case Verdict::kRetired:
-      return make_error(ErrorCode::kNotFound,
-                        "volume \"{}\" was deleted by its job, or at the end of its ttl",
-                        route.name);
+      return make_error(
+          ErrorCode::kNotFound, "volume \"{}\" {}", route.name,
+          route.parameters.is_deleted != 0
+              ? "cannot be attached, because it remains only as a layer of a cache or "
+                "clone; mount that, or use `ramvol run --cache`"
+              : "was deleted, by a request or at the end of its ttl");
     case Verdict::kNoReplica:
       return make_error(ErrorCode::kNotFound, "replica_id={} of volume \"{}\" does not exist",
                         response.replica_id, route.name);

@@ -126,6 +126,8 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
   summary.set_deleted(volume.parameters.is_deleted != 0);
   if (const QualifiedName* key = state_.get_caches().find_key(volume.volume_id)) {
     summary.set_cache_key(key->name);
+  } else if (!volume.lineage.watched_keys().empty()) {
+    summary.set_clone_key(volume.lineage.watched_keys(0));
   }
   if (volume.get_tenant_id() != kDefaultTenantId) {
     summary.set_tenant(state_.get_tenants().find_record_holder(volume.get_tenant_id())->get_name());

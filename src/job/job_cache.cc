@@ -1,6 +1,7 @@
 #include "job/job_cache.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "base/terminal_text.h"
@@ -33,20 +34,39 @@ bool JobCache::skip_restored_version(const Error& mount_error) {
   const std::string key = *std::exchange(result_->restored_key, std::nullopt);
   print_warning(
       fmt::format("the version of key={} is skipped: {}", key, format_error(mount_error)));
-  request_.keys.erase(request_.keys.begin(), std::ranges::find(request_.keys, key));
+  // The keys before it stay, so that the root records again whether it skips the first one.
   std::erase(request_.keys, key);
+  const ErrorCode code = mount_error.code;
+  has_skipped_intact_version_ |= key == result_->key && code != ErrorCode::kLost &&
+                                 code != ErrorCode::kNoSpace && code != ErrorCode::kInvalidArgument;
   return true;
 }
 
 void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
+  if (has_skipped_intact_version_) {
+    print_warning(
+        fmt::format("key={0} keeps its version: this job started without it, but it is not "
+                    "lost; if it stays unavailable, run `ramvol cache delete {0}`",
+                    result_->key));
+    return;
+  }
   const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
   });
   result_->is_published = result.has_value();
   if (!result) {
-    print_warning(fmt::format("key={} may still have its previous version: {}", result_->key,
+    const bool is_refused = result.error().code == ErrorCode::kAlreadyExists;
+    print_warning(fmt::format("key={} {} version: {}", result_->key,
+                              is_refused ? "keeps its" : "may still have its previous",
                               format_error(result.error())));
   }
+}
+
+// The messages come from layers that know only volumes.
+Error JobCache::name_key_in_error(Error error) const {
+  static const std::regex clone_name(R"(volume[ =]"?cache\.[0-9a-f]{16}"?)");
+  error.message = std::regex_replace(error.message, clone_name, "cache key=" + result_->key);
+  return error;
 }
 
 }  // namespace ramvol

@@ -36,17 +36,22 @@ class JobCache {
                     Callback<VolumeRoute> callback);
 
   // Returns whether a version was restored. If so, prints a warning with `mount_error`, and the
-  // next clone comes from a later key.
+  // next clone comes from another key.
   bool skip_restored_version(const Error& mount_error);
 
-  // Points the first key at the sealed clone. A failure is only a warning.
+  // Points the first key at the sealed clone, unless the job has skipped a version of that key
+  // which was only unavailable. A failure is only a warning.
   void publish_clone(ClientStack& stack, VolumeId clone_id);
+
+  // Replaces the generated name of the clone, which its user never sees, by the first key.
+  [[nodiscard]] Error name_key_in_error(Error error) const;
 
   [[nodiscard]] const CacheResult& get_result() const { return *result_; }
 
  private:
   CacheRequest request_;                 // Without the keys that were skipped.
   std::shared_ptr<CacheResult> result_;  // A cancelled request can complete after this object ends.
+  bool has_skipped_intact_version_ = false;
 };
 
 }  // namespace ramvol

@@ -189,8 +189,11 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
     request.options.request_observer = added.activity = std::make_shared<MountActivity>(
         [this](pid_t thread_id) { mount_table_watcher_.check_path_walk(thread_id); });
   }
+  const auto error_handler = [cache = added.cache](const Error& error) {
+    report_error(cache ? cache->name_key_in_error(error) : error);
+  };
   added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
-                                        request.options, report_error);
+                                        request.options, error_handler);
   RAMVOL_RETURN_IF_ERROR(result);
   result = added.mount->start();
   is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
@@ -218,7 +221,7 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
     Result<void> result =
         attach_and_mount({.request = request, .cache = cache}, is_cancelled, is_volume_at_fault);
     if (!is_volume_at_fault || !cache.skip_restored_version(result.error())) {
-      return result;
+      return result.map_error(std::bind_front(&JobCache::name_key_in_error, cache));
     }
     if (volumes_.size() > volume_count) {
       std::ignore = volumes_.back().mount->stop();
@@ -313,7 +316,7 @@ Result<void> MountedVolumes::check_operations() const {
   Result<void> result;
   for (const Volume& volume : volumes_) {
     if (const std::optional<Error>& error = volume.mount->get_last_error()) {
-      result = combine_results(result, tl::unexpected(*error));
+      result = combine_results(result, volume.describe_result(tl::unexpected(*error)));
     }
   }
   return result;
@@ -347,6 +350,10 @@ void MountedVolumes::Volume::cancel_seal() {
   if (request.seals_volume()) {
     request.release_action = cache ? ReleaseAction::kRetire : ReleaseAction::kKeep;
   }
+}
+
+Result<void> MountedVolumes::Volume::describe_result(const Result<void>& result) const {
+  return cache && !result ? tl::unexpected(cache->name_key_in_error(result.error())) : result;
 }
 
 std::vector<JobOutput> MountedVolumes::list_outputs() const {
@@ -430,13 +437,13 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
     if (volume.request.seals_volume()) {
       volume.mount->delete_old_orphans();
     }
-    result = combine_results(result, stop_mount(volume));
+    result = combine_results(result, volume.describe_result(stop_mount(volume)));
   }
   // The caches are mounted last. If one cannot be sealed, no volume of --seal is.
   for (Volume& volume : std::views::reverse(volumes_)) {
     review_outputs(completion, result);
     has_begun_sealing_ |= !volume.cache && volume.request.seals_volume();
-    result = combine_results(result, release_volume(volume));
+    result = combine_results(result, volume.describe_result(release_volume(volume)));
   }
   for (Volume& volume : volumes_) {
     review_outputs(completion, result);

@@ -69,6 +69,8 @@ class MountedVolumes {
     [[nodiscard]] bool is_output() const;
     // Leaves a volume writable, and lets a clone be deleted.
     void cancel_seal();
+    // See JobCache::name_key_in_error().
+    [[nodiscard]] Result<void> describe_result(const Result<void>& result) const;
 
     MountRequest request;
     VolumeRoute route;

@@ -38,5 +38,8 @@ def test_version_with_an_unreadable_layer_before_its_checkpoint_is_skipped(start
     other_name = next(name for name in nodes if name not in layer_nodes)
     run_script("seq 3000 | xargs touch", "--near", other_name)  # Enough for a checkpoint.
     with cluster.pause_daemons(*layer_nodes):
-        result = run_script("test ! -e file || cat file")
+        result = run_script("test ! -e file || cat file; touch cold")
     assert result.stdout == b"" and b"is skipped" in result.stderr
+    assert b"keeps its version" in result.stderr
+    cluster.wait_until_settled()
+    assert run_script("test ! -e cold; cat file").stdout == b"data\n"

@@ -4,6 +4,7 @@
 #include "control/limits.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/clone_source.h"
+#include "controller/catalog/skipped_version.h"
 #include "controller/catalog/volume_parameters.h"
 #include "controller/controller.h"
 #include "controller/state/volume_health.h"
@@ -141,8 +142,10 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
   }
   run_with_known_seals(
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
-        if (const Result<void> publication = publish_version(state_, tenant_id, request);
-            !publication) {
+        const Result<void> publication =
+            check_skipped_version(state_, tenant_id, request, context_.runtime.get_time())
+                .and_then([&] { return publish_version(state_, tenant_id, request); });
+        if (!publication) {
           return context_.respond_done(origin, publication);
         }
         respond_after_key_change(origin, {tenant_id, request.key()}, VolumeId{request.volume_id()});

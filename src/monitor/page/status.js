@@ -62,6 +62,13 @@ function showTable(sectionId, bodyId, rows) {
     createElement('tr', cells.map((cell) => createElement('td', [cell])))));
 }
 
+function describeVolume({name, cache_key: cacheKey, clone_key: cloneKey}) {
+  if (cloneKey !== null) {
+    return `a job's clone of cache ${cloneKey}`;
+  }
+  return cacheKey === null ? name : `${name} of cache ${cacheKey}`;
+}
+
 function showTenants({tenant_count: tenantCount, largest_tenants: tenants, largest_keys: keys}) {
   showTable('tenants', 'tenant-rows', (tenantCount > 1 ? tenants : []).map((tenant) => [
     tenant.name,
@@ -94,7 +101,7 @@ function showReport({error, problems, summary, status, nodes}) {
   replaceContent('summary', createSummary(summary, status));
   replaceContent('domains', createDomains(nodes));
   showTable('unhealthy', 'volumes', status.unhealthy_volumes.map(
-      ({name, tenant, state, reason}) => [name, tenant, state, reason ?? '']));
+      (volume) => [describeVolume(volume), volume.tenant, volume.state, volume.reason ?? '']));
   showTenants(status);
 }
 

@@ -67,6 +67,38 @@ TEST(SkippedVersion, CausesAWarningAlsoIfItReturnsBeforeTheAnswer) {
   }
 }
 
+TEST(SkippedVersion, IsReplacedOnlyIfItIsLost) {
+  CloneScenario scenario({.seed = 1, .node_count = 7});
+  SimulatedCluster& cluster = scenario.cluster;
+  const VolumeId version_id = scenario.publish_version("key", "version1");
+  const std::string name = scenario.call_root(&RootClient::locate_volume, version_id).value().name;
+  const auto publish_cold_clone = [&](const std::function<void()>& run_job) {
+    const CacheClone clone = scenario.clone_cache({"key"});
+    EXPECT_EQ(clone.restored_key, std::nullopt);
+    run_job();
+    EXPECT_OK(scenario.write_and_release(clone.route.volume_id, "cold run"));
+    return scenario.call_root(&RootClient::publish_cache, std::string("key"), clone.route.volume_id,
+                              Duration(1h));
+  };
+  const std::vector<SimulatedNode*> followers = cluster.get_followers(version_id);
+  std::ranges::for_each(followers, &SimulatedNode::stop_daemon);
+  ASSERT_TRUE(scenario.wait_for_state(name, control::VOLUME_UNAVAILABLE));
+  cluster.advance_time(ControlTuning::kElectionGracePeriod + 2s);
+
+  EXPECT_ERROR(publish_cold_clone([] {}), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(publish_cold_clone([&] {
+                 std::ranges::for_each(followers, &SimulatedNode::start_daemon);
+                 EXPECT_TRUE(scenario.wait_for_state(name, control::VOLUME_HEALTHY));
+               }),
+               ErrorCode::kAlreadyExists);
+  EXPECT_EQ(scenario.clone_cache({"key"}).route.layers.back().volume_id, version_id);
+
+  ASSERT_TRUE(scenario.wait_until_settled());
+  scenario.lose_volume(version_id);
+  cluster.advance_time(5s);
+  EXPECT_OK(publish_cold_clone([] {}));
+}
+
 TEST_F(Caches, RestoreAVersionRightAfterEveryDaemonHasRestarted) {
   publish_version("key", "version1");
   std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
