@@ -210,12 +210,14 @@ def test_page_names_the_key_of_an_unhealthy_cache(cluster, tmp_path):
     job = ("run", "--size", "1MiB", "--cache", f"deps/main:{tmp_path}/cache", "--")
     cluster.run(*job, "touch", tmp_path / "cache/file")
     version_name = cluster.run_json("cache", "list")[0]["volume"]
-    _, log_path = cluster.spawn(*job, "sh", "-c", "echo started; sleep 600")
+    process, log_path = cluster.spawn(*job, "sh", "-c", "echo started; sleep 600")
     wait_until(lambda: "started" in log_path.read_text(), "the command started")
     monitor = Monitor(cluster)
     with cluster.pause_daemons(cluster.get_replica_nodes(version_name)[0]):
         monitor.wait_for_metric('ramvol_volumes{state="degraded"}', 2)
         page = render_page(monitor, tmp_path)
+    process.terminate()
+    process.wait(30)
     assert f"<td>{version_name} of cache deps/main</td>" in page
     assert "<td>a job's clone of cache deps/main</td>" in page
 
