@@ -1,6 +1,8 @@
 // Detects a rename in the path of a job's directory that has been undone since.
 #pragma once
 
+#include <sys/inotify.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -8,8 +10,6 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-
-struct inotify_event;
 
 namespace ramvol {
 

@@ -165,7 +165,7 @@ def test_server_that_the_command_terminates_may_finish_its_log(cluster):
 
 
 def test_full_volume_after_the_command_prevents_seal_and_publication(cluster):
-    script = "exec 3> $0/file; (sleep 0.3; head -c 8M /dev/zero >&3; true) &"
+    script = "exec 3> $0/file; (sleep 1; dd if=/dev/zero bs=1M count=8 >&3; true) &"
     for job in start_jobs(cluster, script):
         job.assert_incomplete("ENOSPC")
 
