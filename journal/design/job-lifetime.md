@@ -24,6 +24,12 @@ blocking. It signals through descriptors of `/proc`, so no reused id is hit. A d
 The supervisor first left the job's process group with `setpgid`. Eleven tests with paused processes then failed by SIGHUP: the command's
 parent was now in another group of the same session, so its exit made the kernel treat the group as newly orphaned. `setsid` has no such effect.
 
+## A paused reader
+
+A paused `run` cannot drop its reader's sizes and pages, and the watchdog can be paused with it. So the reader gives the end of its lease to a timerfd that the supervisor shares, and the supervisor kills the job when that expires.
+A running reader cancels the timer once it has dropped its state, so an outage of the cluster kills no job. A value in shared memory would have needed a supervisor that wakes regularly.
+The kill is not synchronous: it starts 50 ms before the writer stops waiting, and a supervisor that is paused too starts it only when it resumes.
+
 ## Symbolic links
 
 The rule of `fs.protected_symlinks`, to trust a link that root owns, does not help: a checkout or `tar -x` by a runner

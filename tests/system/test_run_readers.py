@@ -1,0 +1,88 @@
+"""The command of `ramvol run` never gets an old size or page from a killed or paused reader."""
+
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from harness.processes import is_alive, pause_processes, send_signal, wait_for_exit
+from harness.programs import EXIT_CODES, run_command
+from harness.waiting import wait_until
+
+# After a line of input, it prints what the kernel answers without a request.
+READER_SOURCE = """
+import fcntl, mmap, os, sys, termios
+file = open(sys.argv[1], "rb")
+mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+print(os.getpid(), mapping[:3], flush=True)
+sys.stdin.readline()
+print("size", fcntl.ioctl(file, termios.FIONREAD, bytes(4))[0], flush=True)
+print("page", mapping[:3], flush=True)
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+@pytest.fixture
+def job(cluster, writer, tmp_path):
+    """The process of `ramvol run`, its command and its log, once the command has mapped a file."""
+    (writer.path / "file").write_bytes(b"old")
+    process, log_path = cluster.spawn(
+        "run", "--volume", f"files:{tmp_path}:ro", "--",
+        sys.executable, "-c", READER_SOURCE, tmp_path / "file", stdin=subprocess.PIPE,
+    )
+    wait_until(lambda: "old" in log_path.read_text(), "the command had mapped its file")
+    yield process, psutil.Process(int(log_path.read_text().split()[0])), log_path
+    run_command("fusermount3", "-u", "-z", tmp_path, check=False)
+
+
+def change_file(writer):
+    with open(writer.path / "file", "r+b") as file:
+        file.write(b"new data")
+
+
+def test_command_is_killed_at_the_end_of_the_lease_of_a_paused_reader(writer, job):
+    process, command, log_path = job
+    with pause_processes([process]):
+        change_file(writer)
+        wait_until(lambda: not is_alive(command), "the command was killed", timeout=5)
+    assert process.wait(30) == EXIT_CODES["expired"]
+    assert "was paused beyond the lease" in log_path.read_text()
+
+
+def test_command_is_killed_with_its_reader(job):
+    process, command, _ = job
+    send_signal([process], signal.SIGKILL)
+    wait_for_exit([command])
+
+
+def test_command_survives_an_outage_that_ends_the_lease_of_a_running_reader(cluster, writer, job):
+    process, _, log_path = job
+    with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+        time.sleep(3)
+    change_file(writer)
+    process.communicate(b"\n", timeout=30)
+    assert (process.returncode, log_path.read_text().splitlines()[-2:]) == (
+        0, ["size 8", "page b'new'"]
+    )
+
+
+def test_command_without_an_open_file_survives_a_pause(cluster, writer, tmp_path):
+    (writer.path / "file").write_bytes(b"old")
+    process, log_path = cluster.spawn(
+        "run", "--volume", f"files:{tmp_path}:ro", "--",
+        "sh", "-c", "cat $0; read line; cat $0", tmp_path / "file", stdin=subprocess.PIPE,
+    )
+    wait_until(lambda: "old" in log_path.read_text(), "the command had read its file")
+    time.sleep(2)  # The reader may keep its lease for a while after the last close.
+    with pause_processes([process]):
+        change_file(writer)
+        time.sleep(2)
+    process.communicate(b"\n", timeout=30)
+    assert (process.returncode, log_path.read_text()) == (0, "oldnew data")
