@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what other tenants cost a job's start. It needs root, or permission to use FUSE.
 
-flood: one tenant floods creations and writes, in every second round.
+flood: one tenant floods creations and writes, with pauses. The jobs alternate between both.
 scale: one cluster is empty, and one has many tenants and keys. The jobs alternate between them.
 """
 
@@ -9,10 +9,10 @@ import argparse
 import contextlib
 import math
 import os
+import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 from suite.environment import get_program, run_command
@@ -64,36 +64,42 @@ def print_latencies(label: str, latencies: list[float]) -> None:
           f"p99={latencies[math.ceil(0.99 * len(latencies)) - 1]:.1f} ms", flush=True)
 
 
-@contextlib.contextmanager
-def run_flood(cluster: TenantCluster, config_path: Path, options: argparse.Namespace,
-              round_index: int) -> Iterator[None]:
+def measure_flood_round(cluster: TenantCluster, config_path: Path, options: argparse.Namespace,
+                        round_index: int) -> None:
+    """The flood stops and continues after each few jobs, so other load affects both alike."""
     loads = [(load, 256 if load == "create" else 32) for load in options.loads] * options.clients
     processes = [
         cluster.start_driver(config_path, *load, "--name-prefix", f"flood{round_index}.{index}.")
         for index, load in enumerate(loads)
     ]
-    start_time = time.monotonic()
+    latencies: dict[int, list[float]] = {signal.SIGSTOP: [], signal.SIGCONT: []}
+    flood_seconds = 1.0
     try:
-        time.sleep(2)
-        yield
+        time.sleep(flood_seconds)
+        while len(latencies[signal.SIGCONT]) < options.starts:
+            for signal_number, samples in latencies.items():
+                start_time = time.monotonic()
+                for process in processes:
+                    process.send_signal(signal_number)
+                time.sleep(0.3)
+                samples.extend(cluster.measure_start_ms() for _ in range(10))
+            flood_seconds += time.monotonic() - start_time
         assert all(process.poll() is None for process in processes), "a flood has failed"
     finally:
         for process in processes:
             process.kill()
-    seconds = time.monotonic() - start_time
     output = "".join(process.communicate()[0] for process in processes)
-    print(f"  the flood made {1000 * output.count('creation_count') / seconds:.0f} creations/s, "
-          f"and wrote {250 * output.count('write_count') / seconds:.0f} MiB/s")
+    print_latencies("idle", latencies[signal.SIGSTOP])
+    print_latencies("flood", latencies[signal.SIGCONT])
+    print(f"  {1000 * output.count('creation_count') / flood_seconds:.0f} creations/s, "
+          f"{250 * output.count('write_count') / flood_seconds:.0f} MiB/s")
 
 
 def measure_flood(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     cluster = TenantCluster(options.build, options.nodes, stack)
     config_path = cluster.create_tenant("flood")
     for round_index in range(options.rounds):
-        print_latencies("idle", [cluster.measure_start_ms() for _ in range(options.starts)])
-        with run_flood(cluster, config_path, options, round_index):
-            print_latencies("flood", [cluster.measure_start_ms() for _ in range(options.starts)])
-        time.sleep(2)
+        measure_flood_round(cluster, config_path, options, round_index)
 
 
 def measure_scale(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:

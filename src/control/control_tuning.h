@@ -111,6 +111,11 @@ struct ControlTuning {
   // The window grows while requests take less than this. A creation takes 0.4 s at that round trip.
   static constexpr Duration kTargetRequestTime = 750ms;
   static constexpr std::size_t kMaxActiveListings = 2;
+  // In a cluster with several tenants, one of them starts at most one request in this interval, on
+  // average over the second time. Turns alone would leave every event loop busy with a flood, which
+  // made the jobs of other tenants start 4 times later (journal/design/tenant-fairness.md).
+  static constexpr Duration kTenantRequestInterval = 500us;
+  static constexpr Duration kTenantBurstTime = 8ms;
   // The root refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
   static constexpr std::size_t kMaxWaitingRequestsPerTenant = 4096;
   // Then a creation that waits for nodes no longer counts as active.

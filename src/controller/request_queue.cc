@@ -31,7 +31,22 @@ std::size_t RequestQueue::get_share(std::size_t total_count) const {
   return std::max<std::size_t>(total_count / tenants_.size(), 1);
 }
 
+bool RequestQueue::has_rate_left(const TenantQueue& queue) {
+  if (queue.next_start_time <= context_.runtime.get_time() ||
+      context_.state.get_tenants().get_tenants_by_name().size() == 1) {
+    return true;
+  }
+  if (!context_.timers.is_pending(rate_timer_)) {
+    rate_timer_ = context_.timers.schedule(ControlTuning::kTenantRequestInterval,
+                                           [this] { context_.runtime.request_poll(); });
+  }
+  return false;
+}
+
 ConnectionId RequestQueue::select_connection(TenantQueue& queue) {
+  if (queue.waiting_requests.empty() || !has_rate_left(queue)) {
+    return kNoConnection;
+  }
   while (queue.active_count < get_share(max_active_count_) && !queue.idle_connection_ids.empty()) {
     const ConnectionId connection_id = queue.idle_connection_ids.front();
     queue.idle_connection_ids.pop_front();
@@ -39,7 +54,7 @@ ConnectionId RequestQueue::select_connection(TenantQueue& queue) {
       return connection_id;
     }
   }
-  if (queue.waiting_requests.empty() || queue.active_count >= get_share(window_)) {
+  if (queue.active_count >= get_share(window_)) {
     return kNoConnection;
   }
   const auto next = queue.waiting_requests.upper_bound(queue.last_served_id);
@@ -82,7 +97,11 @@ RequestQueue::Entry RequestQueue::start_request(TenantId tenant_id, ConnectionId
   }
   --queue.waiting_count;
   ++queue.active_count;
-  active_requests_.push_back({entry.origin, tenant_id, context_.runtime.get_time()});
+  const Time now = context_.runtime.get_time();
+  queue.next_start_time =
+      std::clamp(queue.next_start_time, now - ControlTuning::kTenantBurstTime, now) +
+      ControlTuning::kTenantRequestInterval;
+  active_requests_.push_back({entry.origin, tenant_id, now});
   return entry;
 }
 

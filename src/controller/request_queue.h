@@ -1,7 +1,7 @@
 // Admission control for one class of requests to the root leader. A window of them is in progress,
 // and the others wait. The tenants with requests share the window equally and take turns, and so do
 // the connections of one tenant. A connection's only request, such as a job's, needs no space in
-// the window. Not thread-safe.
+// the window. In a cluster with several tenants, each also has a maximum rate. Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -55,10 +55,13 @@ class RequestQueue {
     ConnectionId last_served_id{};
     std::size_t waiting_count = 0;
     std::size_t active_count = 0;
+    Time next_start_time = Time::min();  // See ControlTuning::kTenantRequestInterval.
   };
 
   // Returns one tenant's part of `total_count`, which is at least 1.
   [[nodiscard]] std::size_t get_share(std::size_t total_count) const;
+  // Returns whether the tenant's rate allows another request, and otherwise polls once it does.
+  bool has_rate_left(const TenantQueue& queue);
   // Returns kNoConnection if none may start a request.
   ConnectionId select_connection(TenantQueue& queue);
   Entry start_request(TenantId tenant_id, ConnectionId connection_id);
@@ -77,6 +80,7 @@ class RequestQueue {
   TenantId last_served_tenant_id_{};
   std::vector<ActiveRequest> active_requests_;
   TimerId notice_timer_;
+  TimerId rate_timer_;
 };
 
 }  // namespace ramvol
