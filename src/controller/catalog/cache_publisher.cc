@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/feature_level.h"
@@ -64,6 +63,10 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
     return Result<void>();
   }
   Volume* volume = state.find_volume(VolumeId{request.volume_id()});
+  if (volume != nullptr && volume->get_tenant_id() != tenant_id) {
+    return make_error(ErrorCode::kPermissionDenied, "volume_id={} belongs to another tenant",
+                      request.volume_id());
+  }
   if (volume == nullptr && request.is_retry()) {
     return make_error(ErrorCode::kUnknownOutcome,
                       "volume_id={} is deleted, and no record says whether an earlier attempt had "
@@ -83,7 +86,6 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
                       volume->get_name(), request.key());
   }
   RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
-  RAMVOL_CHECK(volume->get_tenant_id() == tenant_id);
   release_version(state, {tenant_id, request.key()});
   control::CacheRecord record;
   record.set_tenant_id(get_value(tenant_id));

@@ -11,7 +11,7 @@ namespace ramvol {
 // Returns whether a key names the volume, or has named it.
 bool was_published(ClusterState& state, VolumeId volume_id);
 
-// The volume must be of that tenant. Fails unless a replica has reported its seal, and if one of
+// Fails unless the volume is of that tenant and a replica has reported its seal, and if one of
 // the keys that the volume watches was deleted after its creation.
 Result<void> publish_version(ClusterState& state, TenantId tenant_id,
                              const control::PublishCacheRequest& request);
