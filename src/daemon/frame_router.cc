@@ -158,10 +158,12 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   const std::optional<VolumeAccess> access = authorize_request(principal, *request, trailer);
   Replica* replica = access ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
-    replica->handle_request({connection_id, request->tag, request->configuration_version,
-                             (request->flags & ClientRequest::kAsksForParameters) != 0,
-                             access == VolumeAccess::kRead, request->type == RequestType::kWrite},
-                            *request, trailer, frame.payload);
+    replica->handle_request(
+        {connection_id, request->tag, request->configuration_version,
+         (request->flags & ClientRequest::kAsksForParameters) != 0, access == VolumeAccess::kRead,
+         request->type == RequestType::kWrite, request->type == RequestType::kGrant,
+         principal.claims.role, principal.claims.token_id},
+        *request, trailer, frame.payload);
     return;
   }
   if (!access) {
@@ -178,6 +180,15 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
                                 .verdict = access ? Verdict::kNoReplica : Verdict::kDenied};
   context_.raft.runtime.send(connection_id, FrameType::kClientResponse,
                              {get_record_bytes(response)}, {});
+}
+
+void FrameRouter::record_attach(const Requester& requester, const ReplicaStore& store) {
+  const VolumeId volume_id = store.identity->volume_id;
+  audit_log_.record_event(
+      {.role = requester.role, .token_id = requester.token_id, .volume_id = volume_id},
+      {.action = requester.is_grant ? "attach_writer" : "attach_reader",
+       .tenant_id = store.tenant_id,
+       .volume_id = volume_id});
 }
 
 void FrameRouter::handle_replica_request(ConnectionId connection_id, const Frame& frame) {

@@ -19,7 +19,9 @@ class FrameRouter {
       : incarnation_(incarnation),
         context_(context),
         replicas_(replicas),
-        copy_scheduler_(copy_scheduler) {}
+        copy_scheduler_(copy_scheduler) {
+    context.attach_observer = std::bind_front(&FrameRouter::record_attach, this);
+  }
 
   // For accepted connections.
   void handle_accept(ConnectionId connection_id, const Principal& principal);
@@ -44,6 +46,7 @@ class FrameRouter {
   void forward_frame(ConnectionId connection_id, const Principal& principal, const Frame& frame);
   void handle_client_request(ConnectionId connection_id, const Principal& principal,
                              const Frame& frame);
+  void record_attach(const Requester& requester, const ReplicaStore& store);
   void handle_replica_request(ConnectionId connection_id, const Frame& frame);
 
   Incarnation incarnation_;

@@ -25,6 +25,11 @@ struct Requester {
   bool asks_for_parameters = false;
   bool has_read_only_token = false;
   bool is_write = false;
+  // For the audit log, which must name the caller of an attach also after its connection has
+  // closed.
+  bool is_grant = false;
+  Role role = Role::kNone;
+  TokenId token_id = kNoToken;
 };
 
 struct VolumeContext {
@@ -45,6 +50,8 @@ struct VolumeContext {
 
   DataPlaneCounters counters;
   std::vector<std::pair<CallTag, Verdict>> local_results;
+  // Called with each successful answer to an attach.
+  std::function<void(const Requester&, const ReplicaStore&)> attach_observer;
 
   void record_applied_write(std::size_t page_count) {
     constexpr double kSampleWeight = 1.0 / 64;

@@ -1,5 +1,6 @@
 """Tenants through the command line: their names, quotas, evictions, audit log and reports."""
 
+import json
 import random
 import re
 import subprocess
@@ -176,3 +177,72 @@ def test_status_and_metrics_show_the_largest_tenants_and_keys(start_cluster):
     assert len([name for name in metrics if name.startswith("ramvol_tenant_volumes{")]) == 20
     assert metrics['ramvol_tenant_quota_bytes{tenant="red"}'] == 11 * MIB
     assert 2 * MIB < metrics['ramvol_cache_key_bytes{tenant="red",key="large"}'] < 3 * MIB
+
+
+def read_audit_events(cluster):
+    lines = [
+        line
+        for path in cluster.directory.glob("node-*.log")
+        for line in path.read_text().splitlines()
+        if " audit: " in line
+    ]
+    field_pattern = r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)'
+    return [dict(re.findall(field_pattern, line.split(" audit: ", 1)[1])) for line in lines]
+
+
+def test_two_tenants_use_equal_names_from_runners_with_only_tokens(cluster):
+    runners = {}
+    for name in ("red", "blue"):
+        create_tenant(cluster, name)
+        runners[name], _ = cluster.issue_token("--tenant", name)
+        run_job(runners[name], "--cache", "deps", f"echo {name} > file")
+        run_job(runners[name], "--volume", "shared", f"echo {name} > file")
+    run_job(runners["red"], "--volume", "secret", "true")
+    cluster.kill_daemons(get_root_leader(cluster))
+
+    for name, runner in runners.items():
+        expected_output = f"{name}\n".encode()
+        assert run_job(runner, "--cache", "deps", "cat file").stdout == expected_output
+        assert run_job(runner, "--volume", "shared", "cat file", ":ro").stdout == expected_output
+    blue = runners["blue"]
+    assert "secret" not in json.dumps(blue.run_json("volume", "list"))
+    assert [tenant["name"] for tenant in blue.run_json("tenant", "list")] == ["blue"]
+    assert_error(blue.run("volume", "info", "secret", check=False), "not_found")
+    for arguments in (("volume", "list", "--tenant", "red"), ("volume", "list", "--tenant", "none"),
+                      ("status",), ("tenant", "update", "blue", "--quota", "1TiB")):
+        assert_error(blue.run(*arguments, check=False), "permission_denied")
+    blue.run("volume", "delete", "shared")
+    blue.run("cache", "delete", "deps")
+    assert run_job(runners["red"], "--cache", "deps", "cat file").stdout == b"red\n"
+    assert run_job(runners["red"], "--volume", "shared", "cat file").stdout == b"red\n"
+
+
+def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster):
+    cluster = start_cluster(3)
+    create_tenant(cluster, "red")
+    trusted, trusted_id = cluster.issue_token("--tenant", "red")
+    pull_request, pull_request_id = cluster.issue_token(
+        "--tenant", "red", "--read", "main", "--write", "pr/*"
+    )
+    run_job(trusted, "--cache", "main", "echo trusted > file")
+    run_job(trusted, "--volume", "output", "true")
+    run_job(trusted, "--volume", "output", "true", ":ro")
+    trusted.run("volume", "delete", "output")
+
+    poisoning = run_job(pull_request, "--cache", "main", "echo poisoned > file")
+
+    assert b"permission_denied" in poisoning.stderr
+    assert run_job(pull_request, "--cache", "pr/1,main", "cat file").stdout == b"trusted\n"
+    events = {
+        (event["action"], event["result"], event["credential"], event.get("name"))
+        for event in read_audit_events(cluster)
+    }
+    assert events >= {
+        ("create_tenant", "ok", "cluster-secret", '"red"'),
+        ("publish_cache", "ok", f"token:{trusted_id}", '"main"'),
+        ("create_volume", "ok", f"token:{trusted_id}", '"output"'),
+        ("attach_writer", "ok", f"token:{trusted_id}", None),
+        ("attach_reader", "ok", f"token:{trusted_id}", None),
+        ("delete_volume", "ok", f"token:{trusted_id}", '"output"'),
+        ("publish_cache", "permission_denied", f"token:{pull_request_id}", '"main"'),
+    }

@@ -10,6 +10,7 @@ namespace ramvol {
 namespace {
 
 constexpr std::string_view kReadAction = "read";
+constexpr std::string_view kFindAction = "find_volume";
 
 AuditEvent describe_by_id(ClusterState& state, std::string_view action, std::uint64_t volume_id) {
   const Volume* volume = state.find_volume(VolumeId{volume_id});
@@ -70,7 +71,8 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
     case control::Request::kLocateVolumeId:
       return describe_by_id(state, kReadAction, request.locate_volume_id());
     case control::Request::kFindVolumeName:
-      return {.action = kReadAction, .name = request.find_volume_name()};
+      // Its answer lets a token read the volume, also without an attach.
+      return {.action = kFindAction, .name = request.find_volume_name()};
     case control::Request::kInspectVolumeName:
       return {.action = kReadAction, .name = request.inspect_volume_name()};
     case control::Request::kFindCacheKey:
@@ -110,6 +112,10 @@ void RequestAuditor::finish_request(const RequestOrigin& origin, const Claims& c
     return;
   }
   AuditEvent& event = entry.mapped();
+  if (event.action == kFindAction &&
+      (claims.role == Role::kNode || response.error().code() == get_value(ErrorCode::kNotFound))) {
+    return;
+  }
   if (response.has_error()) {
     event.error = decode_error(response.error());
   } else if (response.has_interrupted()) {
@@ -118,7 +124,7 @@ void RequestAuditor::finish_request(const RequestOrigin& origin, const Claims& c
     event.name = format_token_id(credential->principal.claims.token_id);
   } else if (response.has_route()) {
     event.volume_id = VolumeId{response.route().volume_id()};
-    if (!response.route().is_created()) {
+    if (!response.route().is_created() && event.action != kFindAction) {
       event.action = "open_volume";  // The request has accepted the existing volume.
     }
   }

@@ -1,5 +1,5 @@
 // Records in the audit log the result of each request to the root leader that changes something,
-// and each refusal of any other. Not thread-safe.
+// each lookup of a volume by a token, and each refusal of any other. Not thread-safe.
 #pragma once
 
 #include <map>

@@ -1,4 +1,8 @@
 // Tenants: their records, their separate names, and the authorization of requests to the root.
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "auth/audit_log.h"
 #include "base/feature_level.h"
 #include "control/rpc_channel.h"
 #include "sim/scenarios/tenant_scenario.h"
@@ -186,6 +190,36 @@ TEST_F(Tenants, DoNotShareTheIdsOfRequests) {
   EXPECT_NE(VolumeId{response->route().volume_id()}, red_id);
   EXPECT_THAT(blue.list_volume_names(), ElementsAre("volume"));
   EXPECT_THAT(red.list_volume_names(), IsEmpty());
+}
+
+TEST_F(Tenants, CannotFloodTheAuditLogOrForgeALine) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  sink->set_pattern("%v");
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("audit", sink));
+  const Path leader_path{cluster.get_leader(get_root_id()).get_address()};
+  control::Request request;
+  request.set_find_tenant_name("x\"\naudit: result=ok" + std::string(1000, 'y'));
+  std::optional<RpcChannel> channel;
+
+  red.client->post_task([&] {
+    channel.emplace(red.client->get_runtime());
+    for (int count = 0; count < 500; ++count) {
+      channel->send_request(leader_path, request, 5s, [](const RpcResult& /*result*/) {});
+    }
+  });
+  cluster.advance_time(100ms);
+  EXPECT_ERROR(blue.call_root(&RootClient::get_status), kDenied);
+  red.client->post_task([&] { channel.reset(); });
+  cluster.advance_time(2s);
+  spdlog::set_default_logger(previous_logger);
+
+  const std::vector<std::string> lines = sink->last_formatted();
+  ASSERT_EQ(lines.size(), AuditLog::kMaxFailuresPerSecond + 2);
+  EXPECT_THAT(lines.front(), HasSubstr(R"(tenant="red" name="x\"\naudit: result=okyyy)"));
+  EXPECT_LT(lines.front().size(), 600);
+  EXPECT_THAT(lines[lines.size() - 2], HasSubstr(R"(tenant="blue")"));
+  EXPECT_THAT(lines.back(), HasSubstr("suppressed_count=490"));
 }
 
 TEST(TenantsOfAnUpgradedCluster, NeedItsFinalizationAndInheritNoVolume) {
