@@ -254,13 +254,15 @@ Result<void> VolumeCreator::place_volume(Creation& creation, const control::Line
   const std::uint64_t quota_bytes =
       get_quota_bytes(decode_record<VolumeParameters>(waiter.request.parameters()));
   EvictionPlan evictions(state_, decode_volume_ids(lineage.layer_ids()));
-  const Result<QuotaDecision> quota =
-      plan_quota(state_,
-                 {.volume = name,
-                  .added_bytes = quota_bytes,
-                  .adds_volume = true,
-                  .may_wait = context_.runtime.get_time() < waiter.shrink_deadline},
-                 evictions);
+  const Time now = context_.runtime.get_time();
+  const bool may_await_shrink = now < waiter.shrink_deadline ||
+                                (membership_.is_warming_up() && now + kPlanTime < waiter.deadline);
+  const Result<QuotaDecision> quota = plan_quota(state_,
+                                                 {.volume = name,
+                                                  .added_bytes = quota_bytes,
+                                                  .adds_volume = true,
+                                                  .may_wait = may_await_shrink},
+                                                 evictions);
   RAMVOL_RETURN_IF_ERROR(quota);
   if (*quota == QuotaDecision::kPending) {
     evictions.evict_keys();

@@ -15,7 +15,10 @@ void add_volume_usage(TenantUsage& usage, const Volume& volume, int sign) {
   const std::uint64_t quota_bytes = get_quota_bytes(volume.parameters);
   add_amount(usage.reserved_bytes, quota_bytes);
   add_amount(usage.cache_bytes, volume.is_cache_data() ? quota_bytes : 0);
-  add_amount(usage.shrinking_bytes, volume.is_shrinking ? quota_bytes : 0);
+  // A new leader knows of a publication before any replica has reported the seal.
+  const bool will_shrink = volume.is_shrinking || (volume.lineage.is_published() &&
+                                                   volume.parameters.sealed_page_count == 0);
+  add_amount(usage.shrinking_bytes, will_shrink ? quota_bytes : 0);
   add_amount(usage.volume_count, 1);
 }
 

@@ -121,6 +121,29 @@ TEST_F(Quota, WaitsForAPublishedVersionToShrinkInsteadOfEvicting) {
   EXPECT_THAT(red.list_keys(), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(Quota, AlsoWaitsForAVersionThatThePreviousRootLeaderHasPublished) {
+  publish_as(red, {"a"});
+  publish_as(red, {"b"});
+  const VolumeId clone_id = restore_as(red, {"c"}).value().route.volume_id;
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  std::vector<SimulatedNode*> followers = cluster.get_followers(clone_id);
+  std::erase(followers, &leader);
+  followers.front()->stop_daemon();  // The version cannot shrink without its report.
+  ASSERT_OK(fill_and_seal(clone_id, "contents", kMiB));
+  ASSERT_OK(red.call_root(&RootClient::publish_cache, "c", clone_id, Duration(1h)));
+  leader.crash_daemon();
+  ASSERT_OK(red.call_root(&RootClient::list_tenants));
+
+  const auto clone =
+      red.client->call_root(&RootClient::clone_cache,
+                            CloneCacheOptions{.keys = {"d"}, .default_size_bytes = kCloneBytes});
+  cluster.advance_time(200ms);
+  followers.front()->start_daemon();
+
+  EXPECT_OK(clone.wait_for_result());
+  EXPECT_THAT(red.list_keys(), ElementsAre("a", "b", "c"));
+}
+
 TEST(QuotaAfterARecovery, EvictsAReplacedVersionThatTheCollectionKeeps) {
   TenantScenario scenario({.node_count = 14});
   const Caller red = scenario.create_tenant("red", 5 * kMiB);
