@@ -123,11 +123,29 @@ void RpcChannel::complete_call(ConnectionId connection_id, std::uint64_t request
     const Duration delay = connections_.size() > ControlTuning::kMaxIdleConnectionCount
                                ? 0s
                                : ControlTuning::kIdleConnectionTimeout;
-    timers_.reschedule(connection.idle_timer, delay, [this, connection_id] {
-      close_connection(connection_id, RpcFailure::kUnanswered);
-    });
+    start_idle_timer(connection_id, delay);
   }
   call.mapped().callback(std::move(result));
+}
+
+void RpcChannel::start_idle_timer(ConnectionId connection_id, Duration delay) {
+  timers_.reschedule(connections_.at(connection_id).idle_timer, delay, [this, connection_id] {
+    if (connection_id != kept_id_) {
+      close_connection(connection_id, RpcFailure::kUnanswered);
+    }
+  });
+}
+
+void RpcChannel::keep_connection(const Path& path, std::function<void()> close_observer) {
+  const auto entry = connection_ids_.find(path);
+  if (entry == connection_ids_.end()) {
+    return;
+  }
+  close_observer_ = std::move(close_observer);
+  const ConnectionId previous_id = std::exchange(kept_id_, entry->second);
+  if (previous_id != kNoConnection && connections_.at(previous_id).calls.empty()) {
+    start_idle_timer(previous_id, 0s);
+  }
 }
 
 void RpcChannel::close_connection(ConnectionId connection_id, RpcFailure failure) {
@@ -135,6 +153,10 @@ void RpcChannel::close_connection(ConnectionId connection_id, RpcFailure failure
   connection_ids_.erase(connection.path);
   runtime_.close(connection_id);
   timers_.cancel(connection.idle_timer);
+  if (connection_id == kept_id_) {
+    kept_id_ = kNoConnection;
+    close_observer_();
+  }
   for (const auto& [request_id, call] : connection.calls) {
     timers_.cancel(call.timeout_timer);
     call.callback(tl::unexpected(failure));

@@ -49,6 +49,10 @@ class RpcChannel final : private ConnectionHandler {
   // has been silent for ControlTuning::kMaxOverloadSilence.
   void extend_timeouts(const Path& path);
 
+  // Keeps the present connection on `path` open while it is idle, instead of the one that was kept
+  // before. `close_observer` runs if it closes nevertheless.
+  void keep_connection(const Path& path, std::function<void()> close_observer);
+
   // Returns when a root leader last said that requests of this channel are waiting for their turn.
   [[nodiscard]] Time get_queue_notice_time() const { return queue_notice_time_; }
 
@@ -74,12 +78,15 @@ class RpcChannel final : private ConnectionHandler {
   void schedule_timeout(ConnectionId connection_id, std::uint64_t request_id, Duration delay);
   void handle_timeout(ConnectionId connection_id, std::uint64_t request_id);
   void complete_call(ConnectionId connection_id, std::uint64_t request_id, RpcResult result);
+  void start_idle_timer(ConnectionId connection_id, Duration delay);
   void close_connection(ConnectionId connection_id, RpcFailure failure);
 
   Runtime& runtime_;
   TimerQueue timers_;
   std::map<Path, ConnectionId> connection_ids_;
   std::map<ConnectionId, Connection> connections_;
+  ConnectionId kept_id_ = kNoConnection;
+  std::function<void()> close_observer_;
   std::uint64_t request_count_ = 0;
   Time queue_notice_time_{};
 };

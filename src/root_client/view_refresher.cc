@@ -10,6 +10,8 @@ constexpr Duration kRefreshIntervalPerNode = 1s;
 constexpr std::uint32_t kMinRefreshNodeCount = 3;
 constexpr Duration kMinRefreshBackoff = 20ms;
 constexpr Duration kMaxRefreshBackoff = 5s;
+// A daemon that has just restarted serves its replicas' handshakes first.
+constexpr Duration kReconnectionDelay = 250ms;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ ViewRefresher::ViewRefresher(Runtime& runtime, LeaderChannel& channel)
 }
 
 void ViewRefresher::schedule_probe(Duration delay) {
-  timers_.schedule(delay, [this] { send_probe(); });
+  timers_.reschedule(probe_timer_, delay, [this] { send_probe(); });
 }
 
 // The nodes take turns, because a removed one may keep answering with its last view.
@@ -36,9 +38,10 @@ void ViewRefresher::send_probe() {
   address_cursor_ %= addresses.size();
   control::Request request;
   request.mutable_probe();
+  const Path path{addresses[address_cursor_]};
   channel_.get_rpc_channel().send_request(
-      {addresses[address_cursor_]}, std::move(request), ControlTuning::kProbeTimeout,
-      [this, &finder](const RpcResult& result) {
+      path, std::move(request), ControlTuning::kProbeTimeout,
+      [this, &finder, path](const RpcResult& result) {
         if (result && result->has_probe()) {
           finder.add_view(result->probe().view());
         }
@@ -48,6 +51,8 @@ void ViewRefresher::send_probe() {
           return;
         }
         backoff_.reset_delay();
+        channel_.get_rpc_channel().keep_connection(path,
+                                                   [this] { schedule_probe(kReconnectionDelay); });
         schedule_probe(kRefreshIntervalPerNode *
                        std::max(finder.get_view().node_count(), kMinRefreshNodeCount));
       });

@@ -8,7 +8,8 @@
 namespace ramvol {
 
 // Probes one known node at a time. The interval grows with the cluster, as does the time that it
-// takes to replace every node.
+// takes to replace every node. The latest connection stays open, so that even an idle client learns
+// at once that its token is revoked, and gets the interim token of a rotation.
 class ViewRefresher {
  public:
   // `channel` must not call back after this object is destroyed.
@@ -20,6 +21,7 @@ class ViewRefresher {
 
   LeaderChannel& channel_;
   TimerQueue timers_;
+  TimerId probe_timer_;
   std::size_t address_cursor_;
   Backoff backoff_;
 };

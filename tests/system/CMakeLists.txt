@@ -4,4 +4,6 @@ set_target_properties(ramvol-api-driver PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 add_library(stopped_clock MODULE stopped_clock.cc)
-set_target_properties(stopped_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_library(missing_x25519 MODULE missing_x25519.cc)
+set_target_properties(stopped_clock missing_x25519 PROPERTIES
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

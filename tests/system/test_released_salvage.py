@@ -50,7 +50,7 @@ def test_killed_salvage_leaves_no_readable_copy_at_feature_level_1(cluster_direc
 def test_replicas_refuse_a_partial_copy_until_it_is_complete(start_cluster):
     cluster = start_cluster(7)
     with stall_salvage(cluster, b"data") as salvage:
-        job = cluster.use_token("copy")
+        job = cluster.use_token("copy", "--legacy")
         read = use_released_program(job).run("read", "copy", "--length", 4, check=False)
         second_salvage = cluster.run("volume", "salvage", "copy", "other", check=False)
     assert_error(read, "busy")

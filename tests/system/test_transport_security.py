@@ -2,8 +2,11 @@
 
 import secrets
 
+import pytest
+
+from harness.front_ends import list_runtime_libraries
 from harness.packet_capture import capture_packets
-from harness.programs import assert_error
+from harness.programs import BUILD_DIRECTORY, RAMVOL, assert_error
 from harness.waiting import wait_until
 
 MARKER = b"plaintext marker"
@@ -47,3 +50,14 @@ def test_wrong_secret_is_refused_over_tls(start_cluster):
     client = use_config_text(cluster, f'seeds = ["{seed}"]\nsecret_file = "{secret_path}"')
     message = assert_error(client.run("volume", "list", check=False), "permission_denied")
     assert "check secret_file or token" in message
+
+
+@pytest.mark.long_fault
+def test_openssl_without_x25519_gives_an_error(start_cluster):
+    cluster = start_cluster(3, "256MiB", uses_namespaces=True)
+    libraries = [*list_runtime_libraries(RAMVOL), f"{BUILD_DIRECTORY}/tests/libmissing_x25519.so"]
+    environment = {**cluster.environment, "LD_PRELOAD": ":".join(libraries)}
+
+    result = cluster.run("volume", "list", check=False, env=environment)
+
+    assert "cannot use TLS 1.3 with X25519" in assert_error(result, "no_quorum")

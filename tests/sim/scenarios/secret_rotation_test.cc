@@ -88,6 +88,16 @@ TEST_F(SecretRotation, GivesRunningClientsATokenThatCannotChangeTheClusterAndCan
   EXPECT_TRUE(cluster.wait_until([&] { return volumes.front().write_error.has_value(); }, 5s));
 }
 
+TEST_F(SecretRotation, KeepsAnIdleClientWorking) {
+  const Caller idle_client{&cluster.add_client({.root_client = {.refreshes_view = true}})};
+  ASSERT_OK(idle_client.call_root(&RootClient::list_volumes));
+  cluster.advance_time(8200ms);  // Over 5 s after its first probe, and 1.8 s before the next.
+
+  ASSERT_OK(finish_rotation(start_rotation()));
+
+  EXPECT_OK(idle_client.call_root(&RootClient::list_volumes));
+}
+
 TEST_F(SecretRotation, EndsEveryTokenAndRunningClientOnRequest) {
   const Caller red = create_tenant("red");
   start_load(1);
