@@ -55,8 +55,10 @@ bool CheckpointEncoder::scan_inodes() {
                          encode_extended_attribute(name, value));
     }
     if (inode->unlink_time != kNoUnlinkTime) {
-      add_scanned_record(RecordType::kUnlinkTime,
-                         UnlinkTimeRecord{inode_id, inode->unlink_time.count()});
+      add_scanned_record(
+          RecordType::kUnlinkTime, UnlinkTimeRecord{inode_id, inode->unlink_time.count()},
+          inode->directory ? to_string_view(get_record_bytes(inode->directory->last_parent_id))
+                           : "");
     }
   }
   next_inode_id_ = kMaxCounterValue;

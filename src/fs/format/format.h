@@ -109,6 +109,8 @@ struct InheritedPageRecord {
 static_assert(sizeof(InheritedPageRecord) == sizeof(PageRecord));
 
 // When an inode lost its last name. It is smaller than an entry, so an unlink needs no space.
+// In a checkpoint, that of a directory is followed by the InodeId of its last parent, which release
+// 0.3.0 ignores.
 struct UnlinkTimeRecord {
   InodeId inode_id;
   std::int64_t volume_time_ns;  // See ClockedVolumeIo::estimate_volume_time().

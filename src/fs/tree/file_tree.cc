@@ -33,7 +33,9 @@ std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
          (inode.pages.get_ranges().size() - inode.pages.get_split_count()) *
              get_record_size<PageRecord>() +
          inode.extended_attributes.get_record_bytes() +
-         (inode.unlink_time == kNoUnlinkTime ? 0 : get_record_size<UnlinkTimeRecord>());
+         (inode.unlink_time == kNoUnlinkTime
+              ? 0
+              : get_record_size<UnlinkTimeRecord>(inode.directory ? sizeof(InodeId) : 0));
 }
 
 }  // namespace
@@ -209,8 +211,9 @@ bool FileTree::apply_record(RecordType type, Bytes body, RecordOrigin origin) {
         return inode_id <= kMaxCounterValue && min_new_cookie_ <= kMaxCounterValue;
       });
     case RecordType::kUnlinkTime:
-      return decode_and_apply<UnlinkTimeRecord>(
-          body, [&](const auto& record, auto) { return set_unlink_time(record); });
+      return decode_and_apply<UnlinkTimeRecord>(body, [&](const auto& record, auto text) {
+        return set_unlink_time(record, to_bytes(text));
+      });
     case RecordType::kSetExtendedAttribute:
     case RecordType::kRemoveExtendedAttribute:
       return decode_and_apply<InodeId>(body, [&](InodeId inode_id, auto text) {
@@ -392,13 +395,16 @@ bool FileTree::change_extended_attribute(InodeId inode_id, std::string_view text
   return true;
 }
 
-bool FileTree::set_unlink_time(const UnlinkTimeRecord& record) {
+bool FileTree::set_unlink_time(const UnlinkTimeRecord& record, Bytes text) {
   Inode* inode = find_mutable_inode(record.inode_id);
   if (inode == nullptr || !inode->is_orphan()) {
     return false;
   }
   orphan_size_.subtract_inode(*inode);
   inode->unlink_time = Duration(record.volume_time_ns);
+  if (const auto parent_id = consume_record<InodeId>(text); parent_id && inode->directory) {
+    inode->directory->last_parent_id = *parent_id;
+  }
   orphan_size_.add_inode(*inode);
   return true;
 }

@@ -40,7 +40,7 @@ struct Directory {
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
   std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
-  InodeId last_parent_id = 0;              // Of an orphan. A checkpoint does not have it.
+  InodeId last_parent_id = 0;              // Of an orphan, or 0 if it is not known.
 };
 
 struct Inode {
@@ -153,7 +153,7 @@ class FileTree {
   bool add_entry(const EntryRecord& record, std::string_view name, std::uint64_t version);
   bool remove_entry(InodeId parent_id, std::string_view name, RecordOrigin origin);
   bool change_pages(const PageRecord& record, bool is_addition, RecordOrigin origin);
-  bool set_unlink_time(const UnlinkTimeRecord& record);
+  bool set_unlink_time(const UnlinkTimeRecord& record, Bytes text);
   bool change_extended_attribute(InodeId inode_id, std::string_view text, bool is_addition);
   Inode* find_mutable_inode(InodeId inode_id);
   TreeSize& select_size(const Inode& inode) {

@@ -45,7 +45,8 @@ void Transaction::remove_entry(const EntryName& entry) {
 void Transaction::set_unlink_time(Duration volume_time) {
   encoder.add_record(RecordType::kUnlinkTime,
                      UnlinkTimeRecord{orphaned_id.value(), volume_time.count()});
-  added_metadata_bytes += static_cast<std::int64_t>(get_record_size<UnlinkTimeRecord>());
+  added_metadata_bytes +=
+      static_cast<std::int64_t>(get_record_size<UnlinkTimeRecord>(sizeof(InodeId)));
 }
 
 void Transaction::change_extended_attribute(const Inode& inode, std::string_view name,

@@ -17,6 +17,7 @@ constexpr std::size_t kAssumedBufferCount = 16;
 constexpr Duration kAsynchronousRemainderTimeout = 500ms;
 // Any other remainder is left only by a call that has failed or was killed.
 constexpr Duration kRemainderTimeout = 60s;
+constexpr std::size_t kMaxRemainderCount = 512;  // Each has less than 1 MiB.
 
 // Returns whether `buffer_count` buffers with `length` bytes can fill all pieces of a request.
 bool may_be_split(std::size_t length, std::size_t buffer_count) {
@@ -122,6 +123,11 @@ bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
       return;
     }
     drop_remainder(thread_id);  // That of an ended thread with the same id.
+    if (remainders_.size() == kMaxRemainderCount) {
+      drop_remainder(std::ranges::min_element(remainders_, {}, [](const auto& entry) {
+                       return entry.second.log_index;
+                     })->first);
+    }
     Remainder& remainder = remainders_[thread_id] = whole;
     remainder.data.assign(data->begin(), data->end());
     remainder.version = file_system_.get_known_version(range.stream_id);

@@ -131,16 +131,22 @@ bool KernelView::has_had_subdirectories(InodeId inode_id) const {
   return iterator != records_.end() && iterator->second.has_had_subdirectories;
 }
 
-// Returns 0 if the tree does not have it, as after a checkpoint.
+// Returns 0 if that parent is not known: a writer of release 0.3.0 has written the checkpoint, or
+// the parent was deleted before the checkpoint that the reader has loaded.
 InodeId KernelView::find_last_parent(const FileTree& tree, InodeId inode_id) const {
   const Inode* inode = tree.find_inode(inode_id);
   const DeletedInode* deleted = inode == nullptr ? tree.find_deleted_status(inode_id) : nullptr;
   const InodeId parent_id = inode != nullptr     ? inode->directory->last_parent_id
                             : deleted != nullptr ? deleted->last_parent_id
                                                  : 0;
-  const bool has_status = records_.contains(parent_id) || tree.find_inode(parent_id) != nullptr ||
-                          tree.find_deleted_status(parent_id) != nullptr;
-  return has_status ? parent_id : 0;
+  const auto record = records_.find(parent_id);
+  const Inode* parent = tree.find_inode(parent_id);
+  const FileStatus* status = record != records_.end() ? &record->second.status
+                             : parent == nullptr      ? tree.find_deleted_status(parent_id)
+                                                      : nullptr;
+  const bool is_directory =
+      status != nullptr ? S_ISDIR(status->mode) : parent != nullptr && parent->directory;
+  return is_directory ? parent_id : 0;
 }
 
 bool KernelView::has_last_parent(const FileTree& tree, InodeId inode_id) const {

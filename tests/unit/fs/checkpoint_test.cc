@@ -32,6 +32,24 @@ TEST(WriterStart, DiscardsTheRestOfOlderJournals) {
   EXPECT_TRUE(TestMount(volume, false).look_up("file"));
 }
 
+TEST(Checkpoint, KeepsTheLastParentOfARemovedDirectory) {
+  MemoryVolume volume(kMiB);
+  TestMount writer(volume, true, {.checkpoint_interval_bytes = 1});
+  const InodeId parent_id = writer.create("parent", S_IFDIR | 0755).value().inode_id;
+  const InodeId child_id = writer.create("child", S_IFDIR | 0755, parent_id).value().inode_id;
+  ASSERT_TRUE(writer.call(&FileSystem::remove_entry, EntryName{parent_id, "child"}, true));
+  const InodeId file_id = writer.create("file").value().inode_id;
+  for (const std::uint64_t epoch = get_epoch(volume); get_epoch(volume) < epoch + 2;) {
+    ASSERT_TRUE(writer.write(file_id, 0, "data"));
+    writer.advance_time(1ms);
+    volume.run_until_idle();
+  }
+
+  const TestMount reader(volume, false);
+
+  EXPECT_EQ(reader.file_system.get_tree().get_inode(child_id).directory->last_parent_id, parent_id);
+}
+
 class CheckpointTest : public testing::Test {
  protected:
   void SetUp() override {
