@@ -232,6 +232,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`recover-root` undid an acknowledged publication or deletion](bugs/recovery-undoes-acknowledged-change.md)
 - [One refused write failed the whole mount](bugs/refused-write-failed-mount.md)
 - [A linker on a full volume failed the mount for good](bugs/mapped-output-failed-full-mount.md)
+- [A caller that waited for the volume could not be killed](bugs/killed-caller-waited.md)
 - [A refused write stayed in the writer's page cache](bugs/refused-write-stayed-cached.md)
 - [A client of 0.1.0 keeps the size that its token has](bugs/released-client-keeps-token-size.md)
 - [`cluster recover-root` of 0.1.0 deleted a live layer in a finalized cluster](bugs/released-recover-root-lowers-the-level.md)

@@ -222,10 +222,13 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
     callback(status);
   } else if (!commit || commit->is_empty) {
     reply_when_confirmed(status, std::move(callback));
-  } else if (is_deferred(caller, options_.mode)) {
-    writer_->defer_changes(bind_result(status, std::move(callback)));
   } else {
-    Callback<void> completion = bind_result(status, std::move(callback));
+    Callback<void> completion =
+        waiting_calls_.add_call(caller.thread_id, bind_result(status, std::move(callback)));
+    if (is_deferred(caller, options_.mode)) {
+      writer_->defer_changes(std::move(completion));
+      return;
+    }
     if (commit->displaced_directory_id != 0) {
       completion = add_reader_wait(commit->displaced_directory_id, std::move(completion));
     }

@@ -18,6 +18,7 @@
 #include "fs/writer/change_queue.h"
 #include "fs/writer/journal_writer.h"
 #include "fs/writer/planner.h"
+#include "fs/writer/waiting_calls.h"
 
 namespace ramvol {
 
@@ -114,6 +115,9 @@ class FileSystem {
   // Like await_changes(), but also succeeds if the attachment has lapsed with nothing unsaved.
   void await_accepted_changes(const Callback<void>& callback);
 
+  // Has each change with a Caller::thread_id that waits for its acknowledgement.
+  WaitingCalls& get_waiting_calls() { return waiting_calls_; }
+
   // Calls `callback` once the changes so far are in the tree. That is inside this call unless one
   // of them waits for an inherited page.
   void await_tree(std::function<void()> callback);
@@ -204,6 +208,7 @@ class FileSystem {
   };
 
   FileSystemOptions options_;
+  WaitingCalls waiting_calls_;
   VolumeChannel channel_;
   JournalReader reader_;
   std::optional<JournalWriter> writer_;

@@ -82,6 +82,7 @@ struct FileStatus : InodeAttributes {
 struct Caller {
   std::uint32_t uid = 0;  // With `gid`, the owner of a new inode.
   std::uint32_t gid = 0;
+  pid_t thread_id = 0;  // For WaitingCalls.
   // An earlier operation of the same system call has confirmed the write attachment, so a query
   // needs no round trip.
   bool has_confirmed = false;

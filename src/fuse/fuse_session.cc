@@ -72,7 +72,8 @@ int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const 
 Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const Options& options,
                                                         const fuse_lowlevel_ops& operations,
                                                         void* context, CallerAffinity& affinity) {
-  std::unique_ptr<FuseSession> self(new FuseSession(context, affinity));
+  std::unique_ptr<FuseSession> self(new FuseSession(loop, context, affinity));
+  self->kill_handler_ = options.kill_handler;
   self->request_timeout_ = options.request_timeout;
   self->request_observer_ = options.request_observer;
   self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
@@ -120,7 +121,9 @@ MutableBytes FuseSession::receive_request(fuse_buf& buffer) {
   }
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
   withdrawals_.record_request(header.opcode, header.unique);
-  return {static_cast<std::byte*>(buffer.mem), header.len};
+  const MutableBytes request(static_cast<std::byte*>(buffer.mem), header.len);
+  interrupted_requests_.record_request(request);
+  return request;
 }
 
 bool FuseSession::handle_request() {
@@ -173,7 +176,24 @@ Time FuseSession::poll() {
   for (const RetrievalCallback& callback : callbacks) {
     callback({});
   }
-  return (!postponed_requests_.empty() && handle_request()) || !callbacks.empty() ? Time() : kNever;
+  end_killed_requests();
+  return (!postponed_requests_.empty() && handle_request()) || !callbacks.empty()
+             ? Time()
+             : interrupted_requests_.get_next_check_time();
+}
+
+void FuseSession::end_killed_requests() {
+  for (const WaitingRequest& request :
+       interrupted_requests_.find_killed_requests(loop_.get_time())) {
+    if (request.is_query) {
+      interrupted_requests_.record_reply(request.request_id);
+      const fuse_out_header reply{
+          .len = sizeof(reply), .error = -EINTR, .unique = request.request_id};
+      std::ignore = write(get_descriptor(), &reply, sizeof(reply));
+    } else if (kill_handler_) {
+      kill_handler_(request.thread_id);
+    }
+  }
 }
 
 void FuseSession::handle_held_request(MutableBytes request) {
@@ -288,6 +308,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   }
   const std::uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   self.affinity_.record_reply(request_id);
+  self.interrupted_requests_.record_reply(request_id);
   if (self.filter_ != nullptr) {
     self.filter_->record_reply(request_id);
   }

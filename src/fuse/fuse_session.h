@@ -16,6 +16,7 @@
 #include "fuse/abort_watchdog.h"
 #include "fuse/block_mount.h"
 #include "fuse/caller_affinity.h"
+#include "fuse/interrupted_requests.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_observer.h"
 #include "fuse/withdrawal_counter.h"
@@ -38,6 +39,9 @@ class FuseSession {
     std::string volume_name;
     std::string source_suffix;
     std::shared_ptr<RequestObserver> request_observer;  // May be null.
+    // Called repeatedly while a killed thread waits for the reply to a request that is no query.
+    // The session fails a query itself, and the kernel then ignores the reply of its handler.
+    std::function<void(pid_t thread_id)> kill_handler;
     bool is_read_only = false;
     // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
     bool needs_syncfs = false;
@@ -120,13 +124,16 @@ class FuseSession {
   [[nodiscard]] BlockMount* get_block_mount() const { return block_mount_.get(); }
 
  private:
-  FuseSession(void* context, CallerAffinity& affinity) : context_(context), affinity_(affinity) {}
+  FuseSession(EventLoop& loop, void* context, CallerAffinity& affinity)
+      : loop_(loop), context_(context), affinity_(affinity) {}
 
   // Returns nothing if no request is queued.
   MutableBytes receive_request(fuse_buf& buffer);
+  void end_killed_requests();
   static ssize_t read_request(int descriptor, void* buffer, std::size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
 
+  EventLoop& loop_;
   void* context_;
   CallerAffinity& affinity_;
   fuse_session* session_ = nullptr;
@@ -136,6 +143,8 @@ class FuseSession {
   std::list<RetrievalCallback> retrievals_;
   std::list<RetrievalCallback> failed_retrievals_;
   WithdrawalCounter withdrawals_;
+  InterruptedRequests interrupted_requests_;
+  std::function<void(pid_t)> kill_handler_;
   RequestFilter* filter_ = nullptr;
   std::shared_ptr<RequestObserver> request_observer_;
   std::function<void()> reply_observer_;

@@ -41,7 +41,10 @@ struct stat FuseRequest::make_stat(const FileStatus& status) const {
 
 Caller FuseRequest::get_caller(bool defers_acknowledgement) const {
   const fuse_ctx& context = *fuse_req_ctx(request_);
-  return {.uid = context.uid, .gid = context.gid, .defers_acknowledgement = defers_acknowledgement};
+  return {.uid = context.uid,
+          .gid = context.gid,
+          .thread_id = context.pid,
+          .defers_acknowledgement = defers_acknowledgement};
 }
 
 void FuseRequest::reply_error(int error) const {

@@ -222,21 +222,28 @@ int check_completeness(const FuseRequest& request, InodeId inode_id) {
   return is_complete ? 0 : ENOSPC;
 }
 
+// Returns a callback for the wait of a close or an fsync, which also waits for the readers.
+Callback<void> make_killable_callback(const FuseRequest& request, Callback<void> reply) {
+  FileSystem& file_system = request.get_file_system();
+  return file_system.add_reader_wait(
+      /*inode_id=*/0,
+      file_system.get_waiting_calls().add_call(request.get_thread_id(), std::move(reply),
+                                               tl::unexpected(Error{ErrorCode::kUnknownOutcome})));
+}
+
 Callback<void> make_acknowledgement_callback(FuseRequest request, InodeId inode_id) {
-  return request.get_file_system().add_reader_wait(
-      /*inode_id=*/0, [request, inode_id](const Result<void>& result) {
-        request.reply_error(result ? check_completeness(request, inode_id)
-                                   : get_file_errno(result.error()));
-      });
+  return make_killable_callback(request, [request, inode_id](const Result<void>& result) {
+    request.reply_error(result ? check_completeness(request, inode_id)
+                               : get_file_errno(result.error()));
+  });
 }
 
 // The kernel follows a write under O_SYNC or O_DSYNC with this request, whose error becomes that of
 // the write. The write is applied by then, so no errno may say that nothing was changed.
 void acknowledge_changes(const FuseRequest& request, InodeId inode_id) {
   if (get_writer(request).synchronous_writer_ids.erase(request.get_thread_id()) > 0) {
-    request.get_file_system().await_accepted_changes(request.get_file_system().add_reader_wait(
-        /*inode_id=*/0,
-        [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
+    request.get_file_system().await_accepted_changes(make_killable_callback(
+        request, [request](const Result<void>& result) { request.reply_error(result ? 0 : EIO); }));
     return;
   }
   request.get_file_system().await_changes(make_acknowledgement_callback(request, inode_id));

@@ -70,8 +70,11 @@ Result<void> WriterMount::start() {
   add_probe_handlers(operations, *this);
   const bool defers_changes = options.mode >= WriterMode::kWriteBack;
   RAMVOL_RETURN_IF_ERROR(mount_directory(
-      operations, {.needs_syncfs = defers_changes && !options.may_publish,
-                   .request_timeout = memory_reserve ? MemoryReserve::kRequestTimeout : 0s}));
+      operations,
+      {.kill_handler =
+           [this](pid_t thread_id) { file_system->get_waiting_calls().release_call(thread_id); },
+       .needs_syncfs = defers_changes && !options.may_publish,
+       .request_timeout = memory_reserve ? MemoryReserve::kRequestTimeout : 0s}));
   if ((defers_changes || queues_write_backs_) && options.may_be_unmounted) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
     session->set_reply_observer([this] { update_unmount_guard(); });

@@ -1,0 +1,72 @@
+"""A caller that waits for the volume can be killed, and no other signal ends its call."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.mappings import wait_until_blocked_in
+
+CALLS = {
+    "stat": lambda path, descriptor: os.stat(path),
+    "write": lambda path, descriptor: os.write(descriptor, b"new"),
+    "fsync": lambda path, descriptor: (os.write(descriptor, b"new"), os.fsync(descriptor)),
+    "close": lambda path, descriptor: (os.write(descriptor, b"new"), os.close(descriptor)),
+}
+
+
+def start_waiting_call(call):
+    """Return once the mount has read the request, after which the kernel does not withdraw it."""
+
+    def run_call():
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        call()
+
+    pid = fork_call(run_call)
+    wait_until_blocked_in(pid, "request_wait_answer")
+    time.sleep(0.3)
+    return pid
+
+
+@pytest.mark.parametrize("call_name, mount_options, signal_number", [
+    ("stat", (), signal.SIGKILL),
+    ("write", (), signal.SIGKILL),
+    ("write", (), signal.SIGTERM),
+    ("close", ("--write-back",), signal.SIGKILL),
+    ("fsync", ("--async",), signal.SIGKILL),
+], ids=str)
+def test_killed_caller_exits_during_an_outage(cluster, writer, reader, call_name, signal_number):
+    """If it waited until the call's timeout, that timeout would fail the mount."""
+    path = writer.path / "file"
+    with open(path, "wb", buffering=0) as file:
+        os.fsync(file.fileno())
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            pid = start_waiting_call(lambda: CALLS[call_name](path, file.fileno()))
+            if signal_number == signal.SIGKILL:  # No other is fatal beside a pending signal.
+                os.kill(pid, signal.SIGUSR1)  # Only the first signal causes a FUSE_INTERRUPT.
+                time.sleep(0.1)
+            os.kill(pid, signal_number)
+            assert wait_for_exit_code(pid) == -signal_number
+        os.fsync(file.fileno())
+    expected_data = b"" if call_name == "stat" else b"new"
+    assert path.read_bytes() == (reader.path / "file").read_bytes() == expected_data
+    assert writer.stop() == 0
+
+
+@pytest.mark.parametrize("call_name, mount_options", [
+    ("stat", ()), ("write", ()), ("exit", ("--write-back",))
+], ids=str)
+def test_call_that_is_not_killed_waits_for_the_volume(cluster, writer, call_name):
+    path = writer.path / "file"
+    with open(path, "wb", buffering=0) as file:
+        os.fsync(file.fileno())
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            call = CALLS["write" if call_name == "exit" else call_name]
+            pid = start_waiting_call(lambda: call(path, file.fileno()))
+            os.kill(pid, signal.SIGUSR1)
+            time.sleep(2)
+            assert os.waitpid(pid, os.WNOHANG) == (0, 0)
+        assert wait_for_exit_code(pid) == 0
