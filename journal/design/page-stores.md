@@ -14,6 +14,13 @@ unreadable file and for a call that /proc does not show. [The protocol](../../do
 
 So the mount still reads the caller's system call, for the offset. An append no longer depends on it.
 
+**Cost.** Microseconds for each of 2,500 appends of 10 KiB with `--async`, in three alternating runs on a machine with a load of 85 on 32 CPUs. These are too noisy for more than the direction.
+
+| File | 0.3.0 | Page stores |
+|---|---|---|
+| `O_WRONLY` | 116, 176, 195 | 125, 92, 69 |
+| `O_RDWR`, which now also has [the append guard](../bugs/version-gate-disabled-append-guard.md) on this kernel | 106, 120, 165 | 158, 159, 105 |
+
 ## Killed writes
 
 Page stores do not help these: the bytes and the length of a withdrawn request exist only in the kernel's pages. Local ext4 on Linux 7.3.0 also keeps a part of a killed write:

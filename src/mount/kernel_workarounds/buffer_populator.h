@@ -2,6 +2,9 @@
 //
 // The kernel ends a FUSE_WRITE at each page of an unaligned buffer that is not resident, and each
 // request waits for the file's readers. See journal/bugs/write-from-new-buffer-was-slow.md.
+//
+// Test: test_large_write_from_non_resident_pages_is_not_late.
+// Removable once fuse_fill_write_pages() continues its request after a partial copy.
 #pragma once
 
 #include "mount/writer/writer_mount.h"

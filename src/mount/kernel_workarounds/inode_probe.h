@@ -8,6 +8,9 @@
 //
 // A writer's files are reached in the private directory instead. It is not on the volume, its name
 // is random and too long for any file, and no caller takes its lock or watches it.
+//
+// Test: test_file_kernel_state.py, and test_punching_completes_beside_many_readers.
+// Removable once notifications can lower a size, move a directory and take an inode's lock.
 #pragma once
 
 #include <absl/functional/function_ref.h>

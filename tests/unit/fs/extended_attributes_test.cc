@@ -4,11 +4,6 @@
 namespace ramvol {
 namespace {
 
-std::uint32_t read_format_version(const MemoryVolume& volume) {
-  const Bytes page = volume.get_pages().at({kSuperblockStreamId, 0});
-  return decode_superblock(page.first(sizeof(Superblock)))->version;
-}
-
 int set_attribute(TestMount& mount, InodeId inode_id, const std::string& name,
                   const std::optional<std::string>& value) {
   return get_error(mount.call(&FileSystem::change_extended_attribute, inode_id,

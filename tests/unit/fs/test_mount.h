@@ -128,6 +128,11 @@ class TestMount {
   MemoryVolume& volume_;
 };
 
+inline std::uint32_t read_format_version(const MemoryVolume& volume) {
+  const Bytes page = volume.get_pages().at({kSuperblockStreamId, 0});
+  return decode_superblock(page.first(sizeof(Superblock)))->version;
+}
+
 template <typename T>
 int get_error(const FileResult<T>& result) {
   return result ? 0 : result.error();
