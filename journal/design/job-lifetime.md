@@ -28,7 +28,7 @@ parent was now in another group of the same session, so its exit made the kernel
 
 A paused `run` cannot drop its reader's sizes and pages, and the watchdog can be paused with it. So the reader gives the end of its lease to a timerfd that the supervisor shares, and the supervisor kills the job when that expires.
 A running reader cancels the timer once it has dropped its state, so an outage of the cluster kills no job. A value in shared memory would have needed a supervisor that wakes regularly.
-The kill is not synchronous: it starts 50 ms before the writer stops waiting, and a supervisor that is paused too starts it only when it resumes.
+The kill is not synchronous: it starts 50 ms before the writer stops waiting, and a supervisor that is paused too starts it only when it resumes. An expired timer is never set again, so that job still fails.
 
 ## Symbolic links
 

@@ -48,8 +48,10 @@ void JobProcess::forward_terminal_signal(int signal_number) const {
   send_job_message(socket_, {MessageType::kSignalCommandGroup, signal_number});
 }
 
+// An expired timer stays expired, because the supervisor may have been paused too.
 void JobProcess::set_lease_expiry_time(Time time) {
-  if (std::exchange(lease_expiry_time_, time) != time) {
+  if (time != lease_expiry_time_ && read_boot_clock() < lease_expiry_time_) {
+    lease_expiry_time_ = time;
     // A value of zero disarms the timer.
     const itimerspec value{.it_value =
                                to_timespec(time == kNever ? 0ns : std::max(time - Time(), 1ns))};

@@ -34,7 +34,7 @@ class JobProcess {
   void forward_terminal_signal(int signal_number) const;
 
   // The supervisor kills the command and its descendants at `time` of the boot clock, even if this
-  // process is paused. kNever cancels that.
+  // process is paused. kNever cancels that, unless the previous time has passed.
   void set_lease_expiry_time(Time time);
 
   // Asks for an update of idle_duration, unless one is pending.

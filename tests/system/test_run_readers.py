@@ -56,6 +56,20 @@ def test_command_is_killed_at_the_end_of_the_lease_of_a_paused_reader(writer, jo
     assert "was paused beyond the lease" in log_path.read_text()
 
 
+@pytest.mark.parametrize("does_command_exit", [False, True], ids=["running", "exited"])
+def test_job_fails_if_its_supervisor_was_paused_with_the_reader(writer, job, does_command_exit):
+    process, command, log_path = job
+    with pause_processes([command.parent()]):
+        with pause_processes([process]):
+            change_file(writer)
+        if does_command_exit:
+            process.stdin.close()
+            wait_until(lambda: not is_alive(command), "the command had exited")
+        change_file(writer)
+        time.sleep(1)  # The reader gets a new lease.
+    assert process.wait(30) == EXIT_CODES["expired"], log_path.read_text()
+
+
 def test_command_is_killed_with_its_reader(job):
     process, command, _ = job
     send_signal([process], signal.SIGKILL)
