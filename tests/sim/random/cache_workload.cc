@@ -76,6 +76,7 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
     const bool is_legitimate =
         (action == "publish" && error.code == ErrorCode::kNotFound &&
          caches_.model_.may_have_deletion_since(keys_, invocation_)) ||
+        (action == "publish" && error.code == ErrorCode::kAlreadyExists && has_skipped_own_key_) ||
         error.code == ErrorCode::kNoSpace || (error.code == ErrorCode::kLost && may_lose_data) ||
         (!forbids_errors() && !is_final_ &&
          (codes_of_faults.contains(error.code) ||
@@ -102,6 +103,9 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
     SimulatedCluster& cluster = caches_.cluster_;
     failure_ = caches_.model_.check_clone(keys_, clone, invocation_, cluster.has_lost_root());
     watched_keys_ = {keys_.front(), clone.restored_key.value_or(keys_.front())};
+    has_skipped_own_key_ = std::ranges::any_of(clone.warnings, [this](const std::string& warning) {
+      return warning.starts_with(fmt::format("cache key={} is skipped", keys_.front()));
+    });
     clone_completion_ = caches_.model_.allocate_event_index();
     register_volume(cluster.get_volumes(), route_);
     client_.attach_async(route_.volume_id, /*is_writer=*/true, 0s,
@@ -215,6 +219,7 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
   VolumeRoute route_;
   CheckFailure failure_;  // Counts only if the clone can be attached.
   std::vector<std::string> watched_keys_;
+  bool has_skipped_own_key_ = false;
   EventIndex clone_completion_ = 0;
   CheckFailure publication_failure_;  // Counts only if the publication succeeds.
   std::shared_ptr<RecordingVolumeIo> volume_io_;
