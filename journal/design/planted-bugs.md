@@ -65,6 +65,8 @@ cores, nearly all of it compiling.
 | `leak_truncated_pages` | `Fencing.KeepsALiveWriterAttachedThroughALongPauseOfTheLeader` | 20 |
 | `write_with_read_only_token` | `TokenHolder.CannotWriteWithAReadOnlyToken` (new) | none |
 | `read_with_token_of_other_volume` | `TokenHolder.CannotAttachAnotherVolume` (new) | none |
+| `write_with_read_key` | `Tokens.UseOnlyTheVolumesAndTheAccessOfTheirKeys` (new) | none |
+| `keep_connections_of_revoked_token` | `Tokens.AreRevokedAtTheNodeBehindAProxyThatHasNotHeardOfIt` (new) | none |
 | `replay_create_command` | `CommitRules.CreateNoReplicaFromARepeatedCommand` (new) | none |
 | `renew_from_arrival` | `AttachmentTest.CountsARenewalFromTheEarlierOfItsEstimateAndStamp` | none |
 | `read_under_lapsed_attachment` | `CommitRules.RefuseTheReadOfAWriterThatHasASuccessor` (new) | none |

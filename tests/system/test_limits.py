@@ -102,9 +102,15 @@ def test_many_clients_that_never_read_take_bounded_memory(leader):
     initial_bytes = leader.get_peak_memory_bytes()
     requests = leader.encode_read(2 * MIB) * 8  # For 3.1 GiB of responses in all.
     with contextlib.ExitStack() as exit_stack:
+        observer = exit_stack.enter_context(leader.open_session())
         for _ in range(200):
             connection = exit_stack.enter_context(leader.open_session())
             connection.sendall(requests)
-            connection.recv(1)  # The responses are queued, or the connection is closed.
+            raw_client.wait_for_payload(connection)
+            # The node sends each further response only once the client claims to have the last.
+            for response_count in range(1, 8):
+                with contextlib.suppress(ConnectionError):
+                    raw_client.grant_credit(connection, response_count * 2 * MIB)
+                raw_client.request_verdict(observer, leader.encode_read(1))
 
     assert 512 * MIB < leader.get_peak_memory_bytes() - initial_bytes < 1536 * MIB

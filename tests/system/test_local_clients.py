@@ -152,6 +152,7 @@ def test_lingering_socket_from_a_client_does_not_block_the_daemon(target):
             target.assert_daemon_responds()
             target.assert_daemon_responds()  # The first may have preceded `connection`.
             with contextlib.suppress(ConnectionResetError):
-                assert connection.recv(1) == b""
+                while connection.recv(4096):  # A flow status precedes the end of the stream.
+                    pass
     assert len(list_children(daemon)) <= 4  # The auxiliary processes, and few zombies.
     assert target.cluster.get_daemon("node-0") == daemon

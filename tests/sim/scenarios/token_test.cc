@@ -39,6 +39,11 @@ struct TokenScenario : TenantScenario {
     return {&client};
   }
 
+  static std::string describe_listing(const Caller& caller) {
+    const auto volumes = caller.call_root(&RootClient::list_volumes);
+    return volumes ? "success" : format_error(volumes.error());
+  }
+
   Result<void> revoke_token(const Caller& caller) {
     return call_root(&RootClient::revoke_token, caller.get_token_id());
   }
@@ -137,7 +142,7 @@ TEST_F(Tokens, EndAtTheirExpiry) {
 
   cluster.advance_time(3s);
 
-  EXPECT_THAT(job.call_root(&RootClient::list_volumes).error().message, HasSubstr("expired at"));
+  EXPECT_THAT(describe_listing(job), HasSubstr("expired at"));
   EXPECT_FALSE(writer.write_bytes(0, "later"));
   EXPECT_EQ(cluster.attach_reader(volume_id).value().read_bytes(0, 5).value(), "early");
 }
@@ -151,7 +156,7 @@ TEST_F(Tokens, EndWithTheirRevocationOrThatOfTheirCreator) {
   ASSERT_OK(red.call_root(&RootClient::revoke_token, child.get_token_id()));
 
   EXPECT_FALSE(writer.write_bytes(0, "later"));
-  EXPECT_THAT(child.call_root(&RootClient::list_volumes).error().message, HasSubstr("was revoked"));
+  EXPECT_THAT(describe_listing(child), HasSubstr("was revoked"));
   EXPECT_EQ(count_accepting_nodes(grandchild), 0);
   EXPECT_EQ(count_accepting_nodes(red), cluster.get_nodes().size());
   EXPECT_EQ(cluster.attach_writer(volume_id, 11s).value().read_bytes(0, 5).value(), "early");
@@ -165,8 +170,7 @@ TEST_F(Tokens, EndWithTheirTenant) {
   cluster.advance_time(100ms);
 
   EXPECT_EQ(count_accepting_nodes(blue), 0);
-  EXPECT_THAT(blue.call_root(&RootClient::list_volumes).error().message,
-              HasSubstr("its tenant was deleted"));
+  EXPECT_THAT(describe_listing(blue), HasSubstr("its tenant was deleted"));
 }
 
 TEST_F(Tokens, AreRevokedAtTheNodeBehindAProxyThatHasNotHeardOfIt) {

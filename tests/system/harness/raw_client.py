@@ -1,6 +1,7 @@
 """A token holder that speaks the wire protocol itself, so that it can violate the limits."""
 
 import base64
+import contextlib
 import hmac
 import os
 import socket
@@ -8,7 +9,7 @@ import struct
 
 from harness.cluster import JsonObject
 
-HELLO_FRAME, REQUEST_FRAME = 1, 20
+HELLO_FRAME, FLOW_STATUS_FRAME, CHUNK_FRAME, REQUEST_FRAME = 1, 3, 4, 20
 READ_REQUEST = 1
 UNIX_TRANSPORT, SHARED_MEMORY_TRANSPORT = 1, 4
 SOCKET_PROOF, RING_PROOF = b"initiator", b"initiator of rings"
@@ -56,9 +57,31 @@ def receive_bytes(connection: socket.socket, byte_count: int) -> bytes:
 
 
 def receive_body(connection: socket.socket) -> bytes:
-    header = FRAME_HEADER.unpack(receive_bytes(connection, FRAME_HEADER.size))
-    body_bytes, payload_bytes = header[2:]
-    return receive_bytes(connection, body_bytes + payload_bytes)[:body_bytes]
+    """Return the body of the next frame that is not part of the flow control."""
+    while True:
+        header = FRAME_HEADER.unpack(receive_bytes(connection, FRAME_HEADER.size))
+        frame_type, body_bytes, payload_bytes = header[1:]
+        body = receive_bytes(connection, body_bytes + payload_bytes)[:body_bytes]
+        if frame_type == FLOW_STATUS_FRAME:
+            grant_credit(connection, struct.unpack_from("<Q", body)[0])
+        elif frame_type != CHUNK_FRAME:
+            return body
+
+
+def wait_for_payload(connection: socket.socket) -> None:
+    """Read up to the header of the first frame that has a payload, or to the end of the stream."""
+    with contextlib.suppress(ConnectionResetError):
+        while True:
+            header = FRAME_HEADER.unpack(receive_bytes(connection, FRAME_HEADER.size))
+            body_bytes, payload_bytes = header[2:]
+            if payload_bytes > 0:
+                return
+            receive_bytes(connection, body_bytes)
+
+
+def grant_credit(connection: socket.socket, received_bytes: int) -> None:
+    status = struct.pack("<8xQQ8x", received_bytes, 1 << 40)
+    connection.sendall(encode_frame(FLOW_STATUS_FRAME, status))
 
 
 def request_verdict(connection: socket.socket, frame: bytes) -> int:
@@ -105,6 +128,9 @@ def open_session(
     connection = handshake.connection
     handshake.send_proof(receive_bytes(connection, 72), SOCKET_PROOF)
     incarnation = divmod(int(node["incarnation"], 16), 1 << 64)
-    connection.sendall(encode_frame(HELLO_FRAME, struct.pack("<I20xQQ", 1, *incarnation)))
+    flow_options = struct.pack("<HH", 1, 0)  # Without them, the node takes it for release 0.1.0.
+    hello = struct.pack("<I20xQQ", 1, *incarnation) + flow_options
+    connection.sendall(encode_frame(HELLO_FRAME, hello))
     receive_body(connection)
+    grant_credit(connection, 0)
     return connection
