@@ -3,6 +3,16 @@
 #include "base/error.h"
 
 namespace ramvol::net {
+namespace {
+
+// A tenant can create tokens for its volumes, so those count too. A cluster with one team has only
+// volume tokens that the secret has created, and they may take the whole share of the tokens.
+bool counts_for_tenant(const Claims& claims) {
+  return claims.role == Role::kTenant ||
+         (claims.role == Role::kVolume && !claims.parent_ids.empty());
+}
+
+}  // namespace
 
 void Admission::start_handshake(ConnectionId connection_id, Time now) {
   clock_.advance(now);
@@ -21,7 +31,9 @@ Result<void> Admission::check_token_limits(const Claims& claims) const {
                       is_read_only ? "read-only" : "read-write", claims.volume_id,
                       options_.max_connections_per_volume);
   }
-  if (claims.role == Role::kTenant && connection_count >= options_.max_accepted_connections / 2) {
+  if (const auto tenant = tenant_counts_.find(claims.tenant_id);
+      counts_for_tenant(claims) && tenant != tenant_counts_.end() &&
+      tenant->second >= options_.max_accepted_connections / 2) {
     return make_error(ErrorCode::kBusy,
                       "the tokens of tenant_id={} have half of max_accepted_connections={}",
                       claims.tenant_id, options_.max_accepted_connections);
@@ -49,6 +61,10 @@ Result<void> Admission::finish_handshake(ConnectionId connection_id, const Princ
   connections_[connection_id] = {account, claims.role == Role::kTenant
                                               ? options_.max_rings_per_tenant
                                               : options_.max_rings_per_volume};
+  if (counts_for_tenant(claims)) {
+    connections_[connection_id].tenant_id = claims.tenant_id;
+    ++tenant_counts_[claims.tenant_id];
+  }
   return {};
 }
 
@@ -68,6 +84,10 @@ void Admission::remove_connection(ConnectionId connection_id) {
   const auto node = connections_.extract(connection_id);
   if (node.empty() || !node.mapped().account) {
     return;
+  }
+  if (const std::optional<TenantId> tenant_id = node.mapped().tenant_id;
+      tenant_id && --tenant_counts_[*tenant_id] == 0) {
+    tenant_counts_.erase(*tenant_id);
   }
   const auto counts = token_counts_.find(*node.mapped().account);
   --token_connection_count_;

@@ -46,6 +46,7 @@ class Admission {
   struct AdmittedConnection {
     std::optional<Account> account;
     std::size_t max_ring_count = 0;
+    std::optional<TenantId> tenant_id;  // In whose count it is.
     bool has_rings = false;
   };
 
@@ -55,7 +56,8 @@ class Admission {
   RunningClock clock_{2 * kClockInterval};
   std::map<ConnectionId, Duration> handshake_deadlines_;  // Ids increase with the accept time.
   absl::flat_hash_map<ConnectionId, AdmittedConnection> connections_;
-  absl::flat_hash_map<Account, TokenCounts> token_counts_;  // Has no zero connection_count.
+  absl::flat_hash_map<Account, TokenCounts> token_counts_;    // Has no zero connection_count.
+  absl::flat_hash_map<TenantId, std::size_t> tenant_counts_;  // Has no zeros.
   std::size_t token_connection_count_ = 0;
   std::size_t read_only_connection_count_ = 0;
 };

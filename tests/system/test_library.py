@@ -20,6 +20,13 @@ def test_program_passes_on_a_cluster(cluster, program):
     run_command(BUILD_DIRECTORY / "tests" / program, env=cluster.environment)
 
 
+@pytest.mark.parametrize("program", ["library_c_test", "library_cpp_test"])
+def test_program_passes_with_the_token_of_a_tenant(cluster, program):
+    cluster.run("tenant", "create", "red", "--quota", "unlimited")
+    runner, _ = cluster.issue_token("--tenant", "red")
+    run_command(BUILD_DIRECTORY / "tests" / program, env=runner.environment)
+
+
 def test_library_exports_only_the_public_api():
     library_path = BUILD_DIRECTORY / "lib" / "libramvol.so"
     options = ("--dynamic", "--demangle", "--defined-only", "--just-symbols")

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "net/admission.h"
 #include "net/socket.h"
 #include "unit/net/loop_fixture.h"
 
@@ -220,6 +221,27 @@ TEST_F(AdmissionTest, SleepsWhileOutOfDescriptorsAndThenAccepts) {
   EXPECT_LT(iteration_count, 20);
   EXPECT_THAT(server.warnings, HasSubstr("Too many open files"));
   EXPECT_TRUE(run_until({&client_, &server}, [&] { return !server.frames.empty(); }));
+}
+
+TEST(TenantAdmission, LeavesOtherTenantsTheirShareWhateverTokensOneTenantCreates) {
+  const TransportOptions options{.max_accepted_connections = 16};
+  net::Admission admission(options);
+  const auto admit_job = [&](std::uint64_t index, TenantId tenant_id) {
+    return admission.finish_handshake(ConnectionId{index},
+                                      {{.role = index % 2 == 0 ? Role::kTenant : Role::kVolume,
+                                        .tenant_id = tenant_id,
+                                        .parent_ids = {TokenId{1}},
+                                        .volume_id = VolumeId{100 + index}}});
+  };
+  for (std::uint64_t index = 1; index <= 8; ++index) {
+    ASSERT_TRUE(admit_job(index, TenantId{7}));
+  }
+
+  EXPECT_FALSE(admit_job(9, TenantId{7}));
+  EXPECT_FALSE(admit_job(10, TenantId{7}));
+  EXPECT_TRUE(admit_job(11, TenantId{8}));
+  admission.remove_connection(ConnectionId{1});
+  EXPECT_TRUE(admit_job(12, TenantId{7}));
 }
 
 }  // namespace
