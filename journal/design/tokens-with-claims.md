@@ -57,8 +57,26 @@ The first version only failed the mounts of a revoked job. Its system test showe
 A client uses the interim token only after its secret was refused. Otherwise an operator could not run `node remove` while a rotation waits
 for a dead node.
 
+The first version missed idle clients. A root connection closes after 5 s and a link after 5 minutes, so a job that reads a sealed volume rarely
+had no connection, and got no interim token. The client's periodic probe now keeps its connection open.
+
 A daemon must drop the frame with the interim token. Its proxy connections prove the old secret, so it would otherwise pass that token to the
 tenant whose frames it forwards.
+
+## Measurements
+
+Seven nodes on one loaded 32-core machine, once on loopback and once in network namespaces with TLS. Three runners with a tenant's token ran
+cache jobs without a pause.
+
+| | Loopback | TLS |
+|---|---|---|
+| Each of eight rotations, of which 1 s is the minimum time of the second step | 1.03 to 1.12 s | 1.05 to 1.10 s |
+| Failed jobs meanwhile | 0 of 224 | 0 of 149 |
+| Elections of the root group | 0 | 0 |
+| `token revoke`, one run | 21 ms | 36 ms |
+| From its start until the holder's `ramvol run` had exited | 73 ms | 129 ms |
+
+The time that a full access table adds to a warm restart was not measured.
 
 ## Tokens for programs of 0.3.0
 
