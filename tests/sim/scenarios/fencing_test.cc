@@ -5,9 +5,16 @@
 namespace ramvol::sim {
 namespace {
 
-using Fencing = GroupTest;
+// The parameter is the feature level. Below kRenewalRoundFeatureLevel, renewals are log entries.
+class Fencing : public testing::TestWithParam<std::uint32_t>, protected GroupScenario {
+ protected:
+  Fencing() : GroupScenario({.node_count = 5, .feature_level = GetParam()}) {}
+};
 
-TEST_F(Fencing, KeepsALiveWriterAttachedThroughALongPauseOfTheLeader) {
+INSTANTIATE_TEST_SUITE_P(FeatureLevels, Fencing,
+                         testing::Values(kCloneFeatureLevel, kRenewalRoundFeatureLevel));
+
+TEST_P(Fencing, KeepsALiveWriterAttachedThroughALongPauseOfTheLeader) {
   node_a.pause_host();
   EXPECT_TRUE(write_within_failover("during"));
   cluster.advance_time(12s);
@@ -19,7 +26,7 @@ TEST_F(Fencing, KeepsALiveWriterAttachedThroughALongPauseOfTheLeader) {
   EXPECT_EQ(node_a.get_status(volume_id)->writer_term, WriterTerm{1});
 }
 
-TEST_F(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
+TEST_P(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
   const SimulatedTime pause_time = cluster.get_time();
   writer.get_client().pause_host(ClockMode::kFrozen);
   for (int change_count = 0; change_count < 3; ++change_count) {
@@ -35,7 +42,7 @@ TEST_F(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
 }
 
 // docs/files.md states this bound for a retried job.
-TEST_F(Fencing, DelaysASuccessorByOneElectionIfTheLeaderFailsNearTheExpiry) {
+TEST_P(Fencing, DelaysASuccessorByOneElectionIfTheLeaderFailsNearTheExpiry) {
   const SimulatedTime pause_time = cluster.get_time();
   writer.get_client().pause_host(ClockMode::kFrozen);
   cluster.advance_time(kAttachmentDuration - 100ms);
@@ -47,7 +54,7 @@ TEST_F(Fencing, DelaysASuccessorByOneElectionIfTheLeaderFailsNearTheExpiry) {
   EXPECT_LT(cluster.get_time() - pause_time, 12s);
 }
 
-TEST_F(Fencing, ReportsAnUnknownOutcomeForAWriteThatWasInFlightAtTheLapse) {
+TEST_P(Fencing, ReportsAnUnknownOutcomeForAWriteThatWasInFlightAtTheLapse) {
   writer.get_client().pause_host();
   cluster.advance_time(4s);  // The attachment now lapses before the write's timeout.
   node_b.pause_host();
@@ -60,7 +67,7 @@ TEST_F(Fencing, ReportsAnUnknownOutcomeForAWriteThatWasInFlightAtTheLapse) {
   node_c.resume_host();
 }
 
-TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheLastRenewalWasDelayed) {
+TEST_P(Fencing, AdmitsASuccessorInTimeAlthoughTheLastRenewalWasDelayed) {
   HostClock& client_clock = writer.get_client().get_clock();
   client_clock.reset_time(client_clock.read_time() +
                           2 * kRenewalInterval);  // As after hours of drift.
@@ -84,7 +91,7 @@ TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheLastRenewalWasDelayed) {
   EXPECT_LT(cluster.get_time() - pause_time, 10s);
 }
 
-TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheNextLeaderGotTheRenewalLate) {
+TEST_P(Fencing, AdmitsASuccessorInTimeAlthoughTheNextLeaderGotTheRenewalLate) {
   filter_frames(FrameAction::kHold, [&](const Host& source, const Host& target, const Frame&) {
     return &source == &node_a && &target == &node_b;
   });
@@ -104,7 +111,7 @@ TEST_F(Fencing, AdmitsASuccessorInTimeAlthoughTheNextLeaderGotTheRenewalLate) {
   EXPECT_LT(cluster.get_time() - pause_time, 10s);
 }
 
-TEST_F(Fencing, ReleasesAGrantThatArrivedAfterItsClientsDeadline) {
+TEST_P(Fencing, ReleasesAGrantThatArrivedAfterItsClientsDeadline) {
   ASSERT_OK(writer.release_attachment());
   SimulatedClient& client = cluster.add_client();
   filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame& frame) {
@@ -124,7 +131,7 @@ TEST_F(Fencing, ReleasesAGrantThatArrivedAfterItsClientsDeadline) {
   EXPECT_FALSE(node_a.get_status(volume_id)->is_attached);
 }
 
-TEST_F(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
+TEST_P(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
   writer.get_client().pause_host(ClockMode::kFrozen);
   for (int change_count = 0; change_count < 4; ++change_count) {
     transfer_leadership();
@@ -136,7 +143,7 @@ TEST_F(Fencing, RefusesAWriteAfterTheLapseAlthoughNoSuccessorExists) {
   EXPECT_EQ(read_text(4), std::string(4, '\0'));
 }
 
-TEST_F(Fencing, RefusesAWriteAndARenewalThatArriveAfterTheSuccessor) {
+TEST_P(Fencing, RefusesAWriteAndARenewalThatArriveAfterTheSuccessor) {
   filter_frames(FrameAction::kHold, [&](const Host& source, const Host&, const Frame&) {
     return &source == &writer.get_client();
   });
@@ -156,7 +163,7 @@ TEST_F(Fencing, RefusesAWriteAndARenewalThatArriveAfterTheSuccessor) {
   EXPECT_EQ(successor.read_bytes(0, 7), "current");
 }
 
-TEST_F(Fencing, RefusesTheWriteThatAFrozenLeaderHadInItsSocket) {
+TEST_P(Fencing, RefusesTheWriteThatAFrozenLeaderHadInItsSocket) {
   node_a.pause_host(ClockMode::kFrozen);
   const auto write = writer.start_write(0, "expired");
   cluster.advance_time(10ms);
@@ -174,7 +181,7 @@ TEST_F(Fencing, RefusesTheWriteThatAFrozenLeaderHadInItsSocket) {
   EXPECT_EQ(read_text(7), "current");
 }
 
-TEST_F(Fencing, NeverCompletesAWriteThatOnlyTheDeposedLeaderStored) {
+TEST_P(Fencing, NeverCompletesAWriteThatOnlyTheDeposedLeaderStored) {
   partition_from_peers(node_a);
   const auto write = writer.start_write(0, "only on A");
   cluster.advance_time(10ms);
