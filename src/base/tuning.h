@@ -30,7 +30,7 @@ struct FlowTuning {
   Duration max_turn_interval = 4s;  // A backlog that moves less often no longer defers timeouts.
 
   // The minimums of all processes of a machine must fit into its link's buffer. A node's is larger
-  // than a client's, because renewals commit behind its entries.
+  // than a client's, because it carries the entries of many volumes.
   std::uint64_t min_budget_bytes = 6 * kKiB;
   std::uint64_t initial_budget_bytes = 128 * kKiB;  // A daemon may restart on a congested link.
   // Gives each of 64 connections a standing credit for the largest frame.
@@ -58,11 +58,11 @@ struct FlowTuning {
   std::uint64_t min_grant_bytes = 16 * kKiB;  // Smaller grants would cost more in status frames.
   // Waiting payloads within this many bytes of their turn go at once, so each needs no poll.
   static constexpr std::int64_t kTurnSlackBytes = 64 * kKiB;
-  // By TrafficClass. A renewal commits behind uncommitted entries, and admission bounds those.
+  // By TrafficClass. A grant commits behind uncommitted entries, and admission bounds those.
   static constexpr std::array<std::int64_t, 6> kClassWeights{0, 1, 8, 8, 32, 128};
-  // A renewal may wait behind an entry that has been uncommitted for this long. Both ends then use
-  // at least overdue_budget_bytes, which takes a part of the link from the machine's other
-  // processes.
+  // In the root group, and below kRenewalRoundFeatureLevel, an entry that has been uncommitted for
+  // this long is overdue. Both ends then use at least overdue_budget_bytes, which takes a part of
+  // the link from the machine's other processes.
   Duration overdue_commit_time = 2s;
   std::uint64_t overdue_budget_bytes = 64 * kKiB;
 
@@ -72,7 +72,7 @@ struct FlowTuning {
   // larger credit is for relayed entries, which take no turn.
   std::uint64_t local_turn_bytes = 2 * kMiB;
   std::uint64_t local_window_bytes = 16 * kMiB;
-  // The uncommitted writes of all groups that a node leads. A renewal commits behind them.
+  // The uncommitted writes of all groups that a node leads. A grant commits behind them.
   WindowTuning admission_window{64 * kKiB, 512 * kKiB, 128 * kMiB, 250ms};
   // Of each group, beyond that window: a small write does not wait for the large ones of others.
   std::uint64_t max_unadmitted_pages = 4;
@@ -170,7 +170,7 @@ inline constexpr Duration kLookupInterval = 500ms;
 // With the operation timeout of 8 s, it stays within the failover bound.
 inline constexpr Duration kMaxTimeoutGrace = 1500ms;
 // Only a call that has waited for longer in a queue may exceed that bound.
-inline constexpr Duration kMinQueueTime = 2500ms;
+inline constexpr Duration kMinQueueTime = 1500ms;
 // And only if its channel has had at most this many new targets or reconnections meanwhile. Silence
 // replaces a connection every 2 s at most, so more come from faults.
 inline constexpr std::uint64_t kMaxDeferredTargetCount = 5;

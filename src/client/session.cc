@@ -147,7 +147,7 @@ void Session::start_timer(Time time) {
   });
 }
 
-// A renewal does not wait for the previous one, which may commit seconds later behind large writes.
+// A renewal does not wait for the previous one, whose answer can take seconds on a lossy link.
 void Session::handle_timer() {
   if (!check_attachment()) {
     return;

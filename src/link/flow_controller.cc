@@ -436,7 +436,8 @@ FlowController::State FlowController::get_state(ConnectionId connection_id) cons
   const Time now = runtime_.get_time();
   return {.ping_age = now - std::min(peer->ping_time, now),
           .round_trip_time = peer->round_trip_time,
-          .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id)};
+          .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id),
+          .in_flight_bytes = peer->output.get_in_flight_bytes()};
 }
 
 }  // namespace ramvol

@@ -73,6 +73,7 @@ class FlowController {
     Duration ping_age{};  // Of an unanswered ping.
     Duration round_trip_time{};
     std::size_t queued_bytes = 0;
+    std::uint64_t in_flight_bytes = 0;  // Of the payloads that are sent, and not acknowledged.
   };
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
   // Returns whether payloads wait in either direction, and their queue has recently moved.

@@ -101,7 +101,7 @@ bool LinkTable::is_backlog_moving(Incarnation node) const {
   return link != nullptr && link->is_open &&
          ((link->awaiting_scan_count > 1 &&
            link->transfer_scan_count == link_tuning::kMaxSilentScans) ||
-          flow_.is_backlog_moving(link->connection_id));
+          link->is_output_moving || flow_.is_backlog_moving(link->connection_id));
 }
 
 bool LinkTable::is_gone(Incarnation node) const {
@@ -276,13 +276,21 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
 // Returns whether the link has awaited a frame for too long, without moving any part of one.
 bool LinkTable::check_silence(Link& link) {
   link.transfer_scan_count = std::max(link.transfer_scan_count - 1, 0);
+  // The other end acknowledges only whole frames, and a large one can take seconds. A path that
+  // drops large packets can still deliver input, which the runtime counts as progress.
+  const bool has_late_output = flow_.is_stalled(link.connection_id) &&
+                               flow_.get_state(link.connection_id).in_flight_bytes > 0;
+  const bool has_progress = (link.is_awaiting_frame || has_late_output) &&
+                            runtime_.check_transfer_progress(link.connection_id);
+  link.is_output_moving =
+      has_late_output && has_progress && !runtime_.is_retransmitting(link.connection_id);
   if (!link.is_awaiting_frame) {
     return false;
   }
   if (++link.awaiting_scan_count % link_tuning::kPingScans == 0) {
     flow_.send_ping(link.connection_id);
   }
-  if (runtime_.check_transfer_progress(link.connection_id)) {
+  if (has_progress) {
     link.transfer_scan_count = link_tuning::kMaxSilentScans;
     link.silent_scan_count = link.outage_scan_count = 0;
   }
@@ -447,7 +455,8 @@ void LinkTable::scan_links() {
     }
     scan_control_connection(link);
     probe_paths(link);
-    has_active_link |= is_connected ? link.is_awaiting_frame : should_connect(link);
+    has_active_link |=
+        is_connected ? link.is_awaiting_frame || link.is_output_moving : should_connect(link);
   }
   for (Link* link : idle_links) {
     erase_unused_link(*link);

@@ -110,6 +110,7 @@ class LinkTable final : public ConnectionHandler {
     bool is_refused = false;
     bool is_gone = false;
     bool is_awaiting_frame = false;
+    bool is_output_moving = false;  // At the last scan, TCP was sending a payload that is late.
     // Timeouts count scans, not time, so that a stall of this process closes nothing.
     int silent_scan_count = 0;
     int awaiting_scan_count = 0;

@@ -214,8 +214,12 @@ bool Replicator::acquire_turn(ConnectionId connection_id) {
   return context.flow.acquire_turn(connection_id, flow_, entry.page_ids.size() * kPageSize);
 }
 
+// The larger budget of overdue entries makes a full link drop more packets. That is justified only
+// where logged renewals, or all jobs, wait for the commit.
 bool Replicator::is_commit_overdue() const {
-  return state_->get_uncommitted_age() > state_->context.tuning.flow.overdue_commit_time;
+  return (state_->get_log_feature_level() < kRenewalRoundFeatureLevel ||
+          is_root_volume(state_->store.identity->volume_id)) &&
+         state_->get_uncommitted_age() > state_->context.tuning.flow.overdue_commit_time;
 }
 
 TrafficClass Replicator::select_traffic_class(LogIndex urgent_index) const {

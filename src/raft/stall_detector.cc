@@ -72,15 +72,22 @@ bool StallDetector::check_link(Duration now) {
   bool are_all_lossy = true;
   for (const Replicator& replicator : replicators_) {
     const Member& member = replicator.get_member();
-    if (!member.is_voter() || std::ranges::count(measurement_->lossy_ids, member.replica_id) > 0) {
+    if (!member.is_voter()) {
       continue;
     }
-    if (context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation)) ||
-        (idle_time >= kMinMeasuredWaitTime &&
-         context.peers.probe_packet_loss(member.incarnation))) {
-      measurement_->lossy_ids.push_back(member.replica_id);
-    } else {
+    const bool is_retransmitting =
+        context.runtime.is_retransmitting(context.peers.find_connection(member.incarnation));
+    // A slow path also delays a probe, and a handover would discard what it has carried.
+    if (!is_retransmitting && state_.get_uncommitted_age() >= kMinMeasuredWaitTime &&
+        context.peers.is_backlog_moving(member.incarnation)) {
       are_all_lossy = false;
+    } else if (std::ranges::count(measurement_->lossy_ids, member.replica_id) == 0) {
+      if (is_retransmitting || (idle_time >= kMinMeasuredWaitTime &&
+                                context.peers.probe_packet_loss(member.incarnation))) {
+        measurement_->lossy_ids.push_back(member.replica_id);
+      } else {
+        are_all_lossy = false;
+      }
     }
   }
   return are_all_lossy && idle_time >= kMinMeasurementTime;

@@ -1,5 +1,6 @@
-// Limits the uncommitted writes of all groups that one node leads. A renewal commits behind the
-// entries before it, so load that the links cannot carry must wait before the log.
+// Limits the uncommitted writes of all groups that one node leads. A grant, a release and a new
+// leader's no-op commit behind the entries before them, so load that the links cannot carry must
+// wait before the log.
 #pragma once
 
 #include <map>

@@ -197,11 +197,12 @@ INSTANTIATE_TEST_SUITE_P(Roles, CappedLink,
                                          CappedLinkParameters{CappedRole::kAll, true}));
 
 // Losses have left the nodes their minimum, at which the write would outlast the attachment.
-TEST(MinimalBudget, CommitsALargeWriteWithinItsAttachment) {
+TEST(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
   const std::uint64_t budget_bytes = FlowTuning().min_budget_bytes;
   GroupScenario scenario({.tuning = {.flow = {.initial_budget_bytes = budget_bytes,
                                               .max_budget_bytes = budget_bytes,
                                               .max_floor_bytes = budget_bytes}},
+                          .feature_level = kCloneFeatureLevel,
                           .network = {.min_latency = 80ms, .max_latency = 80ms}});
   SimulatedCluster& cluster = scenario.cluster;
   const Attachment writer =

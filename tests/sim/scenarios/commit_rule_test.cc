@@ -183,10 +183,19 @@ TEST_F(CommitRules, RefuseTheReadOfAWriterThatHasASuccessor) {
 TEST_F(CommitRules, RefuseTheReadOfAWriterWhoseLapseIsNotYetInTheLog) {
   ASSERT_OK(writer.read_bytes(0, 1));
   writer.get_client().pause_host(ClockMode::kFrozen);
-  cluster.advance_time(12s);
+  cluster.advance_time(kAttachmentDuration - 1s);
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame).has_value();
+  });
+  cluster.advance_time(1500ms);
   writer.get_client().resume_host();
 
-  EXPECT_ERROR(writer.read_bytes(0, 1), ErrorCode::kExpired);
+  const auto read = writer.start_read(0, 1);
+  cluster.advance_time(100ms);
+  clear_frame_filter();
+  network.release_held_frames();
+
+  EXPECT_ERROR(read.wait_for_result(), ErrorCode::kExpired);
 }
 
 TEST_F(CommitRules, TakeNoAnswerOfAWitnessForTheResponseToTheRead) {

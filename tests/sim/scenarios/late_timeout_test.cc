@@ -60,7 +60,7 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
     for (int count = 0; count < target_count; ++count) {
       clock.record_new_target();
     }
-    clock.record_leader_answer(6800ms, /*is_queue_moving=*/true);
+    clock.record_leader_answer(7s, /*is_queue_moving=*/true);
     clock.record_leader_answer(9400ms, /*is_queue_moving=*/true);
 
     EXPECT_EQ(clock.check_timeout(call, 9500ms), target_count == 6);
@@ -83,6 +83,26 @@ TEST_F(LateTimeout, IsNotCausedBySaturationWithoutProgress) {
 
   EXPECT_ERROR(reader.start_read(0, 1).wait_for_result(10s), ErrorCode::kNoQuorum);
   network.set_packet_editor({});
+}
+
+// Round trips vary by more than the target delay, as on a full link. The followers are silent in
+// turn, so the client's pings to them look lost.
+TEST(FailingPeers, DoNotStarveTheReadsOfAClient) {
+  GroupScenario scenario({.network = {.min_latency = 1ms, .max_latency = 40ms}});
+  SimulatedCluster& cluster = scenario.cluster;
+  const SimulatedClient& client = scenario.writer.get_client();
+  std::function<void(SimulatedNode*, SimulatedNode*)> cut_in_turn = [&](SimulatedNode* silent_node,
+                                                                        SimulatedNode* other_node) {
+    scenario.network.block_link(*silent_node, client);
+    scenario.network.unblock_link(*other_node, client);
+    cluster.get_scheduler().schedule_after(
+        1600ms, [&cut_in_turn, silent_node, other_node] { cut_in_turn(other_node, silent_node); });
+  };
+  cut_in_turn(&scenario.node_b, &scenario.node_c);
+
+  for (const SimulatedTime end_time = cluster.get_time() + 30s; cluster.get_time() < end_time;) {
+    ASSERT_OK(scenario.writer.start_read(0, kMiB).wait_for_result(3s));
+  }
 }
 
 // The reply to the largest read arrives in small chunks, which takes over 20 s.

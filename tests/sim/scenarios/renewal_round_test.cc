@@ -92,6 +92,7 @@ TEST_F(RenewalRound, IsNotConfirmedWithoutAQuorum) {
 
 // The log of the previous leader may hold a lapse, which could still commit.
 TEST_F(RenewalRound, IsNotConfirmedBeforeTheNoOpOfANewLeaderCommits) {
+  cluster.advance_time(1s);  // The followers have applied the grant.
   filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
     return parse_entry_header(frame).has_value();
   });

@@ -49,18 +49,50 @@ TEST(SlowLinks, KeepAnAttachmentWhoseRenewalsTakeUpToSixSeconds) {
   EXPECT_OK(writer.write_bytes(0, "still attached"));
 }
 
+// The write takes 16 s to the leader, and as long again to a follower.
+TEST(SlowLinks, CarryAWriteThatTakesLongerThanAnAttachmentLasts) {
+  GroupScenario scenario({.network = {.bytes_per_second = 64 * kKiB}});
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_OK(scenario.writer.release_attachment());  // It does not check its deadline.
+  const Attachment writer =
+      cluster.attach_writer(scenario.volume_id, {}, {.max_operation_duration = 40s}).value();
+
+  EXPECT_OK(writer.start_write(0, std::string(1 * kMiB, 'y')).wait_for_result(40s));
+  EXPECT_OK(writer.write_bytes(0, "still attached"));
+}
+
+// P4: the progress of a call does not hide the loss of the majority.
+TEST(SlowLinks, FailAWaitingWriteWithinTenSecondsOfTheLossOfTheMajority) {
+  GroupScenario scenario({.network = {.bytes_per_second = 64 * kKiB}});
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_OK(scenario.writer.release_attachment());
+  const Attachment writer =
+      cluster.attach_writer(scenario.volume_id, {}, {.max_operation_duration = 40s}).value();
+  const auto write = writer.start_write(0, std::string(1 * kMiB, 'y'));
+  cluster.advance_time(11s);
+  ASSERT_FALSE(write.is_ready());
+
+  scenario.node_b.pause_host();
+  scenario.node_c.pause_host();
+
+  EXPECT_ERROR(write.wait_for_result(10s), ErrorCode::kUnknownOutcome);
+  scenario.node_b.resume_host();
+  scenario.node_c.resume_host();
+}
+
 TEST(SlowLinks, LetARenewalPassTheLargeEntryOfAnotherVolume) {
   GroupScenario scenario({.segment_bytes = kLargeSegmentBytes});
   ASSERT_OK(scenario.writer.release_attachment());  // It does not check its deadline.
   const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id).value();
   const VolumeId volume_id = scenario.cluster.create_volume({.size_bytes = 4 * kMiB}).value();
-  const Attachment other_writer = scenario.cluster.attach_writer(volume_id).value();
+  const Attachment other_writer =
+      scenario.cluster.attach_writer(volume_id, {}, {.max_operation_duration = 22s}).value();
   scenario.cluster.advance_time(1s);
   for (const SimulatedNode* follower : {&scenario.node_b, &scenario.node_c}) {
     scenario.network.set_link_rate(scenario.node_a, *follower, 100 * kKiB);
   }
-  other_writer.start_write(0, std::string(2 * kMiB, 'x'));  // It occupies both links for 20 s.
-  scenario.cluster.advance_time(22s);
+  // It occupies both links for 20 s.
+  EXPECT_OK(other_writer.start_write(0, std::string(2 * kMiB, 'x')).wait_for_result(22s));
   EXPECT_OK(writer.write_bytes(0, "still attached"));
 }
 
