@@ -89,8 +89,10 @@ class InitiatorHandshake final : public Handshake {
   }
 
   [[nodiscard]] bool uses_shared_memory() const override {
-    return hello_.transport_kind == TransportKind::kSharedMemory;
+    return hello_.transport_kind == TransportKind::kSharedMemory && !has_early_rings_;
   }
+
+  void record_rings() override { has_early_rings_ = !has_sent_proof_; }
 
   [[nodiscard]] std::optional<Key> get_proof_binding() const override { return binding_; }
 
@@ -114,6 +116,7 @@ class InitiatorHandshake final : public Handshake {
   RecordAssembler<Challenge> challenge_;
   std::optional<Key> binding_;
   bool has_sent_proof_ = false;
+  bool has_early_rings_ = false;  // They came with the challenge.
 };
 
 class AcceptorHandshake final : public Handshake {
@@ -137,11 +140,11 @@ class AcceptorHandshake final : public Handshake {
     if (proof == nullptr) {
       return std::nullopt;
     }
-    RAMVOL_RETURN_IF_ERROR(
-        verify_proof(*proof, requests_rings_ ? proofs_.ring_initiator : proofs_.initiator));
-    uses_shared_memory_ = requests_rings_;
+    uses_shared_memory_ = requests_rings_ && verify_proof(*proof, proofs_.ring_initiator);
     if (uses_shared_memory_) {
       output_.append_bytes(get_record_bytes(std::uint8_t{}));
+    } else {
+      RAMVOL_RETURN_IF_ERROR(verify_proof(*proof, proofs_.initiator));
     }
     return claimed_principal_;
   }

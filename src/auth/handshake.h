@@ -9,6 +9,10 @@
 //
 //   initiator -> acceptor   HMAC("initiator of rings", Hello, nonce)
 //   acceptor -> initiator   one byte, with the descriptor of SharedRings unless it has none to give
+//
+// Release 0.1.0 knows only the first form of the initiator's proof, and its acceptor sends the
+// rings with the challenge. That handshake must succeed, so that the refusal can name the upgrade
+// step.
 #pragma once
 
 #include <memory>
@@ -34,6 +38,8 @@ class Handshake {
   // On an initiator, returns whether input may come with the descriptor of the rings. On an
   // acceptor, returns whether its last output should.
   [[nodiscard]] virtual bool uses_shared_memory() const { return false; }
+  // Tells an initiator that the next input came with that descriptor.
+  virtual void record_rings() {}
 };
 
 // `output` must outlive the result.

@@ -165,8 +165,8 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
     if (!is_dead_mount(directory)) {
       RAMVOL_RETURN_IF_ERROR(find_mount_device(directory));  // It may have ended by itself.
       return make_error(ErrorCode::kInvalidArgument,
-                        "directory={} belongs to `ramvol run`, to a mount of release 0.1.0 or to "
-                        "one in another network namespace; send SIGTERM to that process",
+                        "directory={} belongs to `ramvol run` or to a mount "
+                        "in another network namespace; send SIGTERM to that process",
                         directory.string());
     }
   }

@@ -182,6 +182,7 @@ ssize_t Connection::read_socket(MutableBytes space) {
 void Connection::accept_rings(const FileDescriptor& memory) {
   if (auto rings = SharedRings::map_memory(memory, SharedRings::Side::kInitiator, socket_.get())) {
     rings_ = std::move(*rings);
+    protocol_.record_rings();
   } else {
     fail_with_error(rings.error());
   }

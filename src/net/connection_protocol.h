@@ -34,6 +34,7 @@ class ConnectionProtocol {
   [[nodiscard]] bool uses_shared_memory() const {
     return plaintext_handshake_ ? plaintext_handshake_->uses_shared_memory() : uses_shared_memory_;
   }
+  void record_rings() { plaintext_handshake_->record_rings(); }
 
   // Consumes the handshake bytes at the front of `input`. Only while get_principal() is empty.
   Result<void> advance_handshake(Bytes& input);
