@@ -26,8 +26,7 @@ class ClockedVolumeIo : public VolumeIo {
   // is the same for all writers, and does not follow the steps of any wall clock.
   [[nodiscard]] virtual Duration estimate_volume_time() = 0;
 
-  // Returns whether a reader was attached at this writer's grant or latest renewal. A reader of
-  // release 0.1.0 counts only if the volume has a ttl.
+  // Returns whether a reader was attached at this writer's grant or latest renewal.
   [[nodiscard]] virtual bool has_readers() const = 0;
 
   // Without `min_log_index`, the same as read_async(). With it, the result may be of any log index
