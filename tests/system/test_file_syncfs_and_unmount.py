@@ -258,6 +258,9 @@ def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
         for name in names:
             (writer.path / name).write_bytes(b"x" * 5000)
     with mount_volume(cluster, "files", "--async") as writer, contextlib.ExitStack() as exit_stack:
+        for name in names:  # After the query of another thread, a probe loads the page of a write.
+            with contextlib.suppress(OSError):
+                os.getxattr(writer.path / name, "security.capability")
         files = [exit_stack.enter_context(open(writer.path / name, "ab", 0)) for name in names]
         mapped_file = exit_stack.enter_context(open(writer.path / "mapped", "w+b", 0))
         mapped_file.write(b"m" * 2 * MIB)
