@@ -7,6 +7,9 @@
 //
 // Test: test_file_killed_calls.py.
 // Removable once KilledWrites is.
+//
+// Test: test_file_killed_calls.py.
+// Removable once KilledWrites is.
 #pragma once
 
 #include <functional>
