@@ -57,10 +57,11 @@ class CallClock {
     return now - call.time.start_time >= timeout_;
   }
   // A call does not time out while those for which it waits are getting their verdicts.
-  bool check_timeout(Call& call, Duration now) {
+  // Progress counts only if `is_attachment_live`.
+  bool check_timeout(Call& call, Duration now, bool is_attachment_live = true) {
     CallTime& time = get_start_time(call);
     const Duration age = now - time.start_time;
-    const Duration queue_time = queue_time_ - time.queue_time;
+    const Duration queue_time = is_attachment_live ? queue_time_ - time.queue_time : Duration{};
     if (age >= timeout_ + client_tuning::kMaxTimeoutGrace && !time.is_deferred) {
       if (queue_time < client_tuning::kMinQueueTime || get_answer_age(now) >= kMaxAnswerInterval ||
           target_count_ - time.target_count > client_tuning::kMaxDeferredTargetCount) {

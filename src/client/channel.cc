@@ -401,7 +401,7 @@ void Channel::tick() {
   if (now < scan_end_time_ ||
       clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(find_denial().value_or(describe_outage()),
-               [&](Call& call) { return clock_.check_timeout(call, now); });
+               [&](Call& call) { return clock_.check_timeout(call, now, !is_holding_calls_); });
     if (is_idle()) {
       return;
     }

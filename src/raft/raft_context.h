@@ -41,9 +41,12 @@ struct RaftContext {
   // deferred call times out 6.5 s after that, which must be within the failover bound.
   [[nodiscard]] Duration get_lossy_timeout() const { return 3 * tuning.election_timeout; }
 
-  // Returns how long a leader waits for a quorum before it steps down.
+  // Returns how long a leader waits for a quorum before it steps down. A link whose input has just
+  // been cut also counts as lossy, but not as saturated.
   [[nodiscard]] Duration get_quorum_timeout() const {
-    return flow.was_lossy() ? get_lossy_timeout() : tuning.election_timeout;
+    return flow.is_saturated() ? get_lossy_timeout()
+           : flow.was_lossy()  ? tuning.election_timeout * 3 / 2
+                               : tuning.election_timeout;
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.

@@ -193,7 +193,12 @@ RaftMessage Replicator::create_append(const Append& append) const {
     message.flags = RaftMessage::kHasQuorum;
   }
   message.flags |= state_->store.is_complete() ? RaftMessage::kIsComplete : 0;
-  message.flags |= context.flow.was_lossy() ? RaftMessage::kIsLossy : 0;
+  // A leader that is about to step down must not delay the next election.
+  if (context.flow.was_lossy() &&
+      (context.flow.is_saturated() ||
+       state_->get_time_since_contact() < context.tuning.heartbeat_interval * 3 / 2)) {
+    message.flags |= RaftMessage::kIsLossy;
+  }
   message.flags |= is_deferred_ ? RaftMessage::kIsIdle : 0;
   if (progress_.has_time_gap && state_->gap_free_time &&
       message.group_time < *state_->gap_free_time + context.tuning.election_timeout) {

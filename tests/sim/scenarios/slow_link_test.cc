@@ -80,6 +80,18 @@ TEST(SlowLinks, FailAWaitingWriteWithinTenSecondsOfTheLossOfTheMajority) {
   scenario.node_c.resume_host();
 }
 
+TEST(SlowLinks, DeferNoWriteOfAnAttachmentThatHasEnded) {
+  GroupScenario scenario({.network = {.bytes_per_second = 64 * kKiB}});
+  ASSERT_OK(scenario.writer.release_attachment());
+  const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id).value();
+  scenario.filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRenew;
+  });
+
+  EXPECT_ERROR(writer.start_write(0, std::string(1 * kMiB, 'y')).wait_for_result(10s),
+               ErrorCode::kUnknownOutcome);
+}
+
 TEST(SlowLinks, LetARenewalPassTheLargeEntryOfAnotherVolume) {
   GroupScenario scenario({.segment_bytes = kLargeSegmentBytes});
   ASSERT_OK(scenario.writer.release_attachment());  // It does not check its deadline.

@@ -107,6 +107,19 @@ TEST_F(PartialFault, APathThatDropsLargePacketsToTheOnlyFollowerIsBypassed) {
   write_and_read(kPageSize, 5s);
 }
 
+// Its pings are all late, as at the start of a cap, and its heartbeats still arrive.
+TEST_F(PartialFault, ALeaderThatReceivesNothingIsReplacedWithinFourSeconds) {
+  ASSERT_OK(writer.write_bytes(0, std::string(256 * kKiB, 'x')));
+  writer.start_write(0, std::string(256 * kKiB, 'y'));
+  cluster.advance_time(1ms);
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame&) {
+    return &destination == &node_a;
+  });
+
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_raft_term(volume_id) > RaftTerm{1}; }, 4s));
+}
+
 TEST_F(PartialFault, ALeaderThatRestartsBeforeAWriteHasArrivedIsReplaced) {
   network.set_link_rate(writer.get_client(), node_a, 2e6);
   restart_repeatedly(node_a, 400ms);
