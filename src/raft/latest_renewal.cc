@@ -63,16 +63,20 @@ void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now)
   if (writer_term == WriterTerm{} || writer_term < store.renewal->version.writer_term) {
     return;
   }
-  const Time arrival_time = now - renewal.age;
   StoredRenewal merged = find_previous_renewal(store, writer_term);
   if (merged.version.writer_term != writer_term) {  // This replica has not applied the grant.
-    merged = {renewal.version, renewal.expiry_time, arrival_time};
+    merged = {renewal.version, renewal.expiry_time, now};
   }
   merged.expiry_time = std::max(merged.expiry_time, renewal.expiry_time);
   if (renewal.version > merged.version) {
     const GroupTime estimate = merged.expiry_time - kAttachmentDuration;
+    const Duration client_interval = renewal.version.attachment_age - merged.version.attachment_age;
+    // The sender's clock may have jumped, so its age counts only as far as the client's clock
+    // agrees.
+    const Time arrival_time = std::max(
+        now - renewal.age, merged.send_time + std::min(client_interval, now - merged.send_time));
     merged.send_time = bound_renewal_time(
-        merged.send_time, renewal.version.attachment_age - merged.version.attachment_age,
+        merged.send_time, client_interval,
         Time(estimate.time_since_epoch() - store.hard_state->time_offset), arrival_time);
     merged.version = renewal.version;
   }

@@ -182,6 +182,20 @@ TEST_F(RenewalRound, DelaysASuccessorAlthoughAJumpInGroupTimeEndsTheAttachment) 
   expect_successor_at(deadline);
 }
 
+// The vote of B says that the last renewal, which C lacks, is older than an attachment lasts.
+TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfAVoterJumps) {
+  cluster.advance_time(kLongAttachmentTime);
+  hide_renewals_from_next_leader();
+  cluster.advance_time(kWriterRenewalInterval + 100ms);
+  const SimulatedTime deadline = pause_writer();
+
+  node_a.kill_anchor();
+  node_b.get_clock().reset_time(node_b.get_clock().read_time() + 2 * kAttachmentDuration);
+
+  expect_successor_at(deadline);
+  EXPECT_EQ(&cluster.get_leader(volume_id), &node_c);
+}
+
 class TtlAfterRenewalRounds : public testing::Test, protected RenewalScenario {
  protected:
   TtlAfterRenewalRounds() : RenewalScenario({}, {.ttl = kTtl}) {
