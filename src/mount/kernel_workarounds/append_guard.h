@@ -8,9 +8,6 @@
 //
 // Test: test_append_survives_a_write_back_between_its_requests.
 // Removable once fuse_perform_write() raises the size before it unlocks a page.
-//
-// Test: test_append_survives_a_write_back_between_its_requests.
-// Removable once fuse_perform_write() raises the size before it unlocks a page.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

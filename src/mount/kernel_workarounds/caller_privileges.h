@@ -4,9 +4,6 @@
 //
 // Test: the setgid cases of test_file_writer_calls.py, and test_file_permissions.py.
 // Removable once the kernel clears setgid and filters trusted.* itself, as for a local file system.
-//
-// Test: the setgid cases of test_file_writer_calls.py, and test_file_permissions.py.
-// Removable once the kernel clears setgid and filters trusted.* itself, as for a local file system.
 #pragma once
 
 #include "mount/fuse_request.h"

@@ -6,9 +6,6 @@
 //
 // Test: test_fault_after_a_killed_write_keeps_the_stores_in_its_page.
 // Removable once Linux 7.3 is the oldest supported kernel.
-//
-// Test: test_fault_after_a_killed_write_keeps_the_stores_in_its_page.
-// Removable once Linux 7.3 is the oldest supported kernel.
 #pragma once
 
 #include <atomic>

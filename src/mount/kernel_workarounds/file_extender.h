@@ -8,9 +8,6 @@
 //
 // Test: test_direct_read_into_a_mapping_survives.
 // Removable once fuse_do_setattr() keeps the pages of a file that grows.
-//
-// Test: test_direct_read_into_a_mapping_survives.
-// Removable once fuse_do_setattr() keeps the pages of a file that grows.
 #pragma once
 
 #include <atomic>

@@ -6,9 +6,6 @@
 //
 // Test: test_write_does_not_wait_after_the_kernel_has_reclaimed_its_entries.
 // Removable once no other file of this directory needs a probe on the writer.
-//
-// Test: test_write_does_not_wait_after_the_kernel_has_reclaimed_its_entries.
-// Removable once no other file of this directory needs a probe on the writer.
 #pragma once
 
 #include <atomic>

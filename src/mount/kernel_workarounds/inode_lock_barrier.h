@@ -8,9 +8,6 @@
 //
 // Test: test_marker_follows_the_stores_to_a_file_that_another_process_extends.
 // Removable once Linux 6.16 is the oldest supported kernel.
-//
-// Test: test_marker_follows_the_stores_to_a_file_that_another_process_extends.
-// Removable once Linux 6.16 is the oldest supported kernel.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -10,9 +10,6 @@
 //
 // Test: test_write_that_is_killed_in_the_queue_leaves_no_bytes.
 // Removable once the kernel no longer withdraws a FUSE_WRITE whose bytes are in its pages.
-//
-// Test: test_write_that_is_killed_in_the_queue_leaves_no_bytes.
-// Removable once the kernel no longer withdraws a FUSE_WRITE whose bytes are in its pages.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

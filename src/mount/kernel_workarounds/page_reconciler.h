@@ -7,9 +7,6 @@
 //
 // Test: test_file_killed_calls.py.
 // Removable once KilledWrites is.
-//
-// Test: test_file_killed_calls.py.
-// Removable once KilledWrites is.
 #pragma once
 
 #include <functional>

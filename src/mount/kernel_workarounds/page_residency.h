@@ -5,10 +5,6 @@
 // Test: test_extension_exposes_no_store_beyond_the_previous_end.
 // Removable once a retrieval can return the bytes beyond the size, and Linux 7.3 is the oldest
 // supported kernel.
-//
-// Test: test_extension_exposes_no_store_beyond_the_previous_end.
-// Removable once a retrieval can return the bytes beyond the size, and Linux 7.3 is the oldest
-// supported kernel.
 #pragma once
 
 #include <cstdint>

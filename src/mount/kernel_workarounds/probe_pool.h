@@ -4,9 +4,6 @@
 //
 // Test: test_size_does_not_exceed_the_readable_data_at_the_process_limit.
 // Removable once InodeProbe is.
-//
-// Test: test_size_does_not_exceed_the_readable_data_at_the_process_limit.
-// Removable once InodeProbe is.
 #pragma once
 
 #include <list>

@@ -3,9 +3,6 @@
 //
 // Test: test_inotify_reports_no_call_of_the_mount_itself.
 // Removable once InodeProbe is.
-//
-// Test: test_inotify_reports_no_call_of_the_mount_itself.
-// Removable once InodeProbe is.
 #pragma once
 
 #include "mount/fuse_request.h"

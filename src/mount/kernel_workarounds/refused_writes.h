@@ -7,9 +7,6 @@
 //
 // Test: test_refused_overwrite_reaches_neither_a_read_nor_the_volume.
 // Removable once the kernel drops the pages of a failed write itself.
-//
-// Test: test_refused_overwrite_reaches_neither_a_read_nor_the_volume.
-// Removable once the kernel drops the pages of a failed write itself.
 #pragma once
 
 #include <deque>

@@ -6,9 +6,6 @@
 //
 // Test: test_every_byte_below_the_size_is_readable_beside_an_append.
 // Removable once stat() returns the kernel's own size during an extension.
-//
-// Test: test_every_byte_below_the_size_is_readable_beside_an_append.
-// Removable once stat() returns the kernel's own size during an extension.
 #pragma once
 
 #include <functional>

@@ -7,9 +7,6 @@
 //
 // Test: test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once.
 // Removable once Linux 6.16 is the oldest supported kernel.
-//
-// Test: test_marker_follows_more_unmapped_pages_than_the_kernel_sends_at_once.
-// Removable once Linux 6.16 is the oldest supported kernel.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -2,9 +2,6 @@
 //
 // Test: test_futimens_breaks_no_write_lease.
 // Removable once no probe opens a file.
-//
-// Test: test_futimens_breaks_no_write_lease.
-// Removable once no probe opens a file.
 #pragma once
 
 #include <string>
