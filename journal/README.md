@@ -53,6 +53,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The path of a read](design/read-path.md)
 - [One follower at once, and the other with the heartbeat](design/standby-follower.md)
 - [Keeping slow followers within the log](design/log-retention.md)
+- [Renewals as quorum rounds](design/renewal-rounds.md)
 - [When a delayed renewal starts the successor's wait](design/delayed-renewals.md)
 - [One broken path between two machines](design/broken-paths.md)
 - [Backpressure on a saturated link](design/overload.md)
@@ -175,6 +176,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A rebuild whose new replica failed dropped the silent voter](bugs/failed-rebuild-drops-silent-voter.md)
 - [A failover waited for a copy](bugs/failover-waits-for-copy.md)
 - [A reader reported a false end of file](bugs/false-end-of-file-on-reader.md)
+- [Failing peers made a client throttle its own link](bugs/false-saturation.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bugs/false-lost.md)
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bugs/false-unknown-outcome-after-umount.md)
 - [`syncfs` saved nothing on a kernel without `CONFIG_BLK_DEV_WRITE_MOUNTED`](bugs/fuseblk-refused-beside-writer.md)

@@ -1,5 +1,7 @@
 # Timeouts came late after faults
 
+Its rule for timeouts is superseded by [renewal-rounds.md](../design/renewal-rounds.md#one-deadline), and its open part by [false-saturation.md](false-saturation.md).
+
 **Found by.** The project's simulator, in 20 of 57,748 seeds.
 
 **Symptom.** Operations took 10 to 15 s, and a successor waited too long for its attachment.

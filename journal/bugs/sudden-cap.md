@@ -1,5 +1,7 @@
 # A capped link let attachments lapse, also on other machines
 
+Partly superseded by [renewal-rounds.md](../design/renewal-rounds.md).
+
 **Found by.** The project's simulator and fleet runs, and an independent, model-run test of availability.
 
 **Symptom.** `CappedLink.*` failed in 9 of 96 runs (16 seeds), with elections and expiries. With 50 real nodes in five network namespaces, an

@@ -1,5 +1,7 @@
 # Flow control by credits
 
+Its rules for renewals, timeouts and overdue entries are superseded by [renewal-rounds.md](renewal-rounds.md).
+
 In the product. R7 holds for a cap alone in most runs, and **not during an upgrade**: see [What remains](#what-remains).
 The sections up to [Speed](#speed) describe the first version, which was reverted once. [The second version](#the-second-version) replaces
 its rules for turns, for growth, for the floor, for duplicates and for timeouts.

@@ -36,7 +36,7 @@ def test_sudden_cap_on_further_seeds():
 
 @pytest.mark.long_fault
 @pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
-@mark_known_issue("a sudden cap of a link, or an upgrade beside one, causes elections and lapses")
+@mark_known_issue("a sudden cap of a link can cause an election")
 def test_capped_link_on_a_failing_seed(case, seed):
     run_command(
         BUILD_DIRECTORY / "tests" / "sim_test",

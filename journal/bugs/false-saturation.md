@@ -1,0 +1,30 @@
+# Failing peers made a client throttle its own link
+
+**Found by.** The project's simulator, in seeds 7660, 15218 and 59891 at `4f265de`. It is also the cause that [late-timeouts.md](late-timeouts.md) left open.
+
+**Symptom.** A read took 11.2, 10.0 and 18.5 s.
+
+**Cause.** In all three, nodes crashed, paused or were cut off several times a second. The client took the unanswered pings for drops on its own link, and marked that link as saturated.
+
+| Seed | What followed |
+|---|---|
+| 7660 | The mark alone deferred the read's timeout. No payload byte reached the client in those 11 s |
+| 15218 | Its budget fell to the minimum, so a reply of 1.2 MB arrived at about 16 KB/s on a link with a latency of 0.25 ms. That counted as a moving queue |
+| 59891 | The same at about 60 KB/s, with round trips that varied by 56 ms. Each crash started the reply again |
+
+**Fix.** Only payloads that move defer a timeout. And a budget falls below its initial 128 KiB only if a ping was answered after 0.2 to 1 s within the last second, as TCP's retransmission does. A failed peer answers later, or never.
+
+With only the first change on `4f265de`, so that the executions stay the same, 7660 and 203002 pass. With both, 12 of the 14 seeds of this entry and `late_seeds.txt` pass, against 4. That is weaker evidence, since the second change alters the executions. 59877 and 65427 still fail there.
+
+| A loss lowers the floor | Losses that left it near its minimum, in seeds 0 to 149 | Failed runs of `cap-upgrade`, 40 nodes |
+|---|---|---|
+| Always | 79 | 0 of 6 |
+| Only beside a retransmitted ping | 19 | 2 of 6, by elections |
+| Only if no ping was in time for 190 ms | 21 | 3 of 6, with twice the drops |
+| **Always, but below 128 KiB only beside a retransmitted ping** | Not counted | See [renewal-rounds.md](../design/renewal-rounds.md#results) |
+
+The first two steps, and the warning to followers, must stay unconditional: they are all that acts in the first second of a real cap.
+
+**What remains.** A cut of 0.2 to 1 s looks exactly like a retransmission, so a series of short cuts can still lower a budget to its minimum.
+
+**Tests.** `LateTimeout.IsNotCausedBySaturationWithoutProgress`, `FailingPeers.*` and `CongestionLimitTest.StaysUsableIfPeersFailBesideJitter`.
