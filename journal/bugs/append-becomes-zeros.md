@@ -22,3 +22,9 @@ Tests, with `--kernel latest`: `test_appends_survive_stores_to_earlier_records`,
 ## Still open: `EINTR`
 
 No reply makes the kernel copy the bytes again: a short write ends the call, and it rejects `ERESTARTSYS`. The case of the last test that does not retry is expected to fail.
+
+## A direct append stalled for 12 s
+
+Found by an independent, model-run test, once [the guard ran on more kernels](version-gate-disabled-append-guard.md): 6 calls in a load of 200 s. A write with `O_DIRECT` drops its pages before it raises the size.
+That waited for the lock of a page whose read the guard was withholding until the size had risen. The guard now stores the bytes of every such append before its reply, which raises the size.
+Only raising it would let a page that was read earlier be written back with zeros. The test is `test_direct_append_completes_beside_a_fault_on_its_first_page`.

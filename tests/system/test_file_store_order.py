@@ -264,3 +264,26 @@ def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_c
         store_byte(1)
     [data] = read_saved_files(cluster, "log")
     assert data.count(0) == 0 and data == b"SS" + head[2:] + tail + b"end"
+
+
+def test_direct_append_completes_beside_a_fault_on_its_first_page(cluster, writer):
+    """The write ends by dropping that page, so its read must not wait for the write to end."""
+
+    def store_byte():
+        memory[0] = ord("S")
+
+    path, head, tail = writer.path / "log", b"h" * 100, b"t" * PAGE_SIZE
+    path.write_bytes(head)
+    with (
+        open(os.open(path, os.O_WRONLY | os.O_DIRECT), "wb", 0) as log,
+        map_without_descriptor(path, len(head)) as memory,
+    ):
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            pids = [fork_call(lambda: os.pwrite(log.fileno(), tail, len(head)))]
+            wait_until_blocked_in(pids[0], "request_wait_answer")
+            time.sleep(0.5)  # The request that waits for the daemons is then the write.
+            pids.append(fork_call(store_byte))
+            wait_until_blocked_in(pids[1], PAGE_FAULT_WAIT + "|request_wait_answer")
+        with assert_duration_below(10, "the append"):  # A timeout of 12 s would end a deadlock.
+            assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+    assert read_saved_files(cluster, "log") == [b"S" + head[1:] + tail]

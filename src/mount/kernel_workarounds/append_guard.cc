@@ -17,8 +17,13 @@ constexpr Duration kAppendPollInterval = 200us;
 }  // namespace
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
+//
+// A direct write locks no page, but drops its pages before it raises the size. That would wait for
+// a read which schedule_read() is withholding, so its bytes are always stored, which raises the
+// size.
 void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
-                             Bytes data, const FileSystem::ChangeCallback& callback) {
+                             Bytes data, bool is_direct,
+                             const FileSystem::ChangeCallback& callback) {
   const std::uint64_t page_bytes = getpagesize();
   const FileResult<FileStatus> status = file_system_.get_known_status(inode_id);
   const std::uint64_t size = status ? status->size : 0;
@@ -31,45 +36,46 @@ void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64
   // The last mapping can have ended between the copy and this request.
   const bool was_mapped =
       caller.is_file_mapped || kernel_inodes_.get_inode(inode_id).has_last_page_write_back;
-  if (!was_mapped || tail_offset >= tail_end) {
+  if ((!was_mapped && !is_direct) || tail_offset >= tail_end) {
     file_system_.write_file(caller, inode_id, offset, data, callback);
     return;
   }
   Append& append = appends_[inode_id] = {.caller = caller,
+                                         .is_direct = is_direct,
                                          .offset = offset,
                                          .data = {data.begin(), data.end()},
                                          .callback = callback,
                                          .tail_offset = tail_offset};
   append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
-  session_.retrieve_bytes({inode_id, size - 1, 1}, [this, inode_id](Bytes last_byte) {
-    commit_append(inode_id, !last_byte.empty());
+  session_.retrieve_bytes({inode_id, size - 1, 1}, [=, this](Bytes last_byte) {
+    commit_append(inode_id, is_direct || !last_byte.empty());
   });
 }
 
 // The kernel zeroes up to the end of the page, so intact data that ends with a zero is refused too.
-void AppendGuard::commit_append(InodeId inode_id, bool is_page_current) {
+void AppendGuard::commit_append(InodeId inode_id, bool is_page_unlocked) {
   Append& append = appends_.at(inode_id);
   if (session_.is_unmounted()) {
     complete_append(inode_id, tl::unexpected(ENOTCONN));
     return;
   }
-  if (is_page_current && append.tail.back() == std::byte{0} &&
+  if (is_page_unlocked && !append.is_direct && append.tail.back() == std::byte{0} &&
       kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
     complete_append(inode_id, tl::unexpected(EINTR));
     return;
   }
-  file_system_.write_file(
-      append.caller, inode_id, append.offset, append.data,
-      [=, this, &append](const FileResult<FileStatus>& result) {
-        if (!result || !is_page_current || result->size < append.tail_offset + append.tail.size()) {
-          complete_append(inode_id, result);
-          return;
-        }
-        append.status = *result;
-        kernel_inodes_.get_inode(inode_id).size_limit = append.tail_offset;
-        accepted_ids_.push_back(inode_id);
-        loop_.request_poll();
-      });
+  file_system_.write_file(append.caller, inode_id, append.offset, append.data,
+                          [=, this, &append](const FileResult<FileStatus>& result) {
+                            if (!result || !is_page_unlocked ||
+                                result->size < append.tail_offset + append.tail.size()) {
+                              complete_append(inode_id, result);
+                              return;
+                            }
+                            append.status = *result;
+                            kernel_inodes_.get_inode(inode_id).size_limit = append.tail_offset;
+                            accepted_ids_.push_back(inode_id);
+                            loop_.request_poll();
+                          });
 }
 
 void AppendGuard::complete_append(InodeId inode_id, const FileResult<FileStatus>& result) {

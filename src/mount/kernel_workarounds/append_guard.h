@@ -39,7 +39,7 @@ class AppendGuard {
   // Like FileSystem::write_file(), for a write(). Fails with EINTR and appends nothing if the
   // kernel may have zeroed a part of `data`.
   void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
-                  const FileSystem::ChangeCallback& callback);
+                  bool is_direct, const FileSystem::ChangeCallback& callback);
   // Returns `data` of a write-back, or a copy with the append that is valid until the next call.
   Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
   // Calls `handler` once the kernel would not zero any append in the pages of a FUSE_READ.
@@ -54,6 +54,7 @@ class AppendGuard {
  private:
   struct Append {
     Caller caller;
+    bool is_direct = false;  // `data` did not pass through the kernel's pages.
     std::uint64_t offset = 0;
     std::vector<std::byte> data;
     FileSystem::ChangeCallback callback;
@@ -64,7 +65,7 @@ class AppendGuard {
   };
 
   void await_kernel_size(InodeId inode_id, Time deadline, const std::function<void()>& handler);
-  void commit_append(InodeId inode_id, bool is_page_current);
+  void commit_append(InodeId inode_id, bool is_page_unlocked);
   void complete_append(InodeId inode_id, const FileResult<FileStatus>& result);
 
   EventLoop& loop_;

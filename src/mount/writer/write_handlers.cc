@@ -187,8 +187,10 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   }
   record_modification(request, inode_id, range.offset + length);
   populate_write_buffer(request, range);
-  mount.append_guard ? mount.append_guard->write_file(caller, inode_id, offset, bytes, complete)
-                     : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
+  const bool is_direct = file_info->lock_owner != 0;  // O_DIRECT can fall back to the page cache.
+  mount.append_guard
+      ? mount.append_guard->write_file(caller, inode_id, offset, bytes, is_direct, complete)
+      : mount.file_system->write_file(caller, inode_id, offset, bytes, complete);
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
