@@ -31,6 +31,7 @@ tenant may also evict from one that will still have more.
   are now evicted first, once the inventory is complete. That is as safe as the operator's deletion, which waits for the same condition: the rule exists for clones on nodes that have not reported.
 - **A root failover right after a publication evicted three keys instead of one,** once in a system test on a loaded machine. Only the old leader's memory knew that the version was about to shrink, so the new
   leader counted its full size. The wait now follows from the stored record.
+- **`status` ranked a nearly empty key first,** once under load. Its version had just been published, and still reserved the size of its clone. Until it shrinks, a version is now ranked by its reported pages.
 - **Random runs failed 8 of 2,000 seeds** with a missing key. Their 32 MiB nodes were really full, which the traces of three seeds confirmed, and the model did not know evictions. It now learns of each one, and a quarter of the
   seeds change a quota to force them.
 - **`status` and an alert called a fleet full of caches a problem.** Both now subtract the caches.

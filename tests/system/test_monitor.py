@@ -7,6 +7,7 @@ import re
 import shutil
 import socket
 import time
+from collections import Counter
 
 import pytest
 
@@ -173,7 +174,7 @@ def test_server_is_read_only_and_refuses_an_endless_request(start_cluster):
     assert monitor.send_request("/healthz")[0] == 200
 
 
-def test_log_has_one_line_for_a_state_change_and_none_for_requests(cluster):
+def test_log_has_one_line_for_a_state_change_or_attach_and_none_for_reads_and_writes(cluster):
     def read_lines():
         paths = sorted(cluster.directory.glob("node-*.log"))
         return [line for path in paths for line in path.read_text().splitlines()]
@@ -182,9 +183,14 @@ def test_log_has_one_line_for_a_state_change_and_none_for_requests(cluster):
     cluster.write_volume("v", b"first")
     cluster.wait_until_settled()
     initial_lines = read_lines()
+    requests_per_attach = 16  # Both commands transfer chunks of 1 MiB.
     for _ in range(10):
-        cluster.write_volume("v", cluster.read_volume("v", 5))
-    assert read_lines() == initial_lines
+        cluster.write_volume("v", cluster.read_volume("v", requests_per_attach << 20))
+    new_lines = Counter(read_lines()) - Counter(initial_lines)
+    messages = Counter(line.split(" info: ")[-1].split(" result=ok ")[0] for line in new_lines)
+    assert set(messages) == {"audit: action=attach_reader", "audit: action=attach_writer"}
+    # Each answer to an attach has a line, and a client may repeat an attach at another replica.
+    assert all(10 <= count < 10 * requests_per_attach / 2 for count in messages.values())
 
     cluster.run("node", "drain", "node-4")
     cluster.run("node", "drain", "node-4")

@@ -43,7 +43,15 @@ def run_job(view, option, subject, script, suffix="", size="8MiB", check=True):
 
 
 def publish_key(view, key, mib_count=2):
+    """Return once the version has given back its unused reservation, which decides evictions."""
     run_job(view, "--cache", key, f"head -c {mib_count}M /dev/urandom > data")
+
+    def has_shrunk():
+        versions = [volume for volume in view.run_json("volume", "list") if volume["cache_key"]]
+        stored_bytes = sum(version["stored_bytes"] for version in versions)
+        return get_tenant(view, versions[0]["tenant"])["cache_bytes"] < stored_bytes + MIB
+
+    wait_until(has_shrunk, f"the version of {key} had shrunk")
 
 
 def test_commands_create_update_list_and_delete_tenants(start_cluster):

@@ -42,6 +42,14 @@ void account_leader(Volume& volume, int sign) {
   }
 }
 
+// A sealed volume still reserves its whole size until every replica has reported the seal. By that
+// size, the latest publications of a busy fleet would hide its largest keys.
+std::uint64_t get_final_quota_bytes(const Volume& sealed_volume) {
+  return sealed_volume.parameters.sealed_page_count != 0
+             ? get_quota_bytes(sealed_volume.parameters)
+             : get_quota_bytes({.size_bytes = sealed_volume.get_used_bytes()});
+}
+
 }  // namespace
 
 ClusterState::ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t cell_size)
@@ -434,10 +442,10 @@ void ClusterState::index_version(Volume& volume, int sign) {
     versions_by_size_.erase({volume.indexed_version_bytes, volume.volume_id});
     return;
   }
-  volume.indexed_version_bytes = get_quota_bytes(volume.parameters);
+  volume.indexed_version_bytes = get_final_quota_bytes(volume);
   for (const VolumeId layer_id : volume.get_layer_ids()) {
     const Volume* layer = find_volume(layer_id);
-    volume.indexed_version_bytes += layer != nullptr ? get_quota_bytes(layer->parameters) : 0;
+    volume.indexed_version_bytes += layer != nullptr ? get_final_quota_bytes(*layer) : 0;
   }
   versions_by_size_.emplace(volume.indexed_version_bytes, volume.volume_id);
 }

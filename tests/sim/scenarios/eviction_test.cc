@@ -36,6 +36,7 @@ TEST_F(Quota, CountsEachVolumeOnceAndNamesTheUseAndTheLimit) {
 
 TEST_F(Quota, HoldsForConcurrentCreations) {
   std::vector<PendingResult<VolumeRoute>> creations;
+  creations.reserve(40);
   for (int index = 0; index < 40; ++index) {
     creations.push_back(add_token_holder("red").client->call_root(
         &RootClient::create_volume, CreateVolumeOptions{fmt::format("volume{}", index), {kMiB}}));
@@ -119,6 +120,24 @@ TEST_F(Quota, WaitsForAPublishedVersionToShrinkInsteadOfEvicting) {
 
   EXPECT_OK(restore_as(red, {"d"}));
   EXPECT_THAT(red.list_keys(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(Quota, RanksAVersionByItsPagesBeforeItHasShrunk) {
+  publish_as(red, {"large"});
+  const VolumeId clone_id = restore_as(red, {"small"}).value().route.volume_id;
+  std::vector<SimulatedNode*> followers = cluster.get_followers(clone_id);
+  std::erase(followers, &cluster.get_leader(get_root_id()));
+  followers.front()->stop_daemon();  // The version cannot shrink without its report.
+  ASSERT_OK(fill_and_seal(clone_id, "contents", 128 * kKiB));
+  ASSERT_OK(red.call_root(&RootClient::publish_cache, "small", clone_id, Duration(1h)));
+
+  const control::TenantStatus status = get_status().tenants();
+
+  ASSERT_EQ(status.total().reserved_bytes(), kMiB + kCloneBytes);
+  ASSERT_EQ(status.largest_keys_size(), 2);
+  EXPECT_EQ(status.largest_keys(0).key(), "large");
+  EXPECT_EQ(status.largest_keys(1).reserved_bytes(), 128 * kKiB);
+  followers.front()->start_daemon();
 }
 
 TEST_F(Quota, AlsoWaitsForAVersionThatThePreviousRootLeaderHasPublished) {
@@ -231,6 +250,7 @@ TEST_F(FullFleet, EvictsForABurstOfJobsAtOnce) {
   fill_with_caches(large);
   const SimulatedTime start_time = cluster.get_time();
   std::vector<PendingResult<VolumeRoute>> creations;
+  creations.reserve(80);
   for (int index = 0; index < 80; ++index) {
     creations.push_back(small.client->call_root(
         &RootClient::create_volume,
@@ -249,6 +269,7 @@ TEST_F(FullFleet, EvictsNoMoreForConcurrentRequestsThanTheirTenantsQuotaHolds) {
   fill_with_caches(large);
   const std::size_t previous_key_count = large.list_keys().size();
   std::vector<PendingResult<VolumeRoute>> creations;
+  creations.reserve(20);
   for (int index = 0; index < 20; ++index) {
     creations.push_back(small.client->call_root(
         &RootClient::create_volume, CreateVolumeOptions{fmt::format("job{}", index), {4 * kMiB}}));
