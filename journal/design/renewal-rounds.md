@@ -21,6 +21,11 @@ follower restarted. Admission, traffic classes and budgets for overdue entries h
 send time back, and a successor came 8.4 s early. The model has one clock rate, and could not show that. An age now counts only as far as the client's clock confirms it, and not at all before the grant is applied
 (`RenewalRound.DelaysASuccessorAlthoughTheClockOfAVoterJumps`).
 
+**Open:** the age of a *logged* grant or renewal is still trusted in a copy chunk and in an entry, as in 0.3.0. A test saw a successor 2.25 s early, after a learner had copied the grant from a follower whose clock had
+jumped, and had become the leader before any renewal. Ignoring that age would delay a successor by up to 9.5 s after every such copy, and a new replica cannot see the jump. No fix was built.
+
+The same tests found that a renewal which was refused on both of its connections was repeated twice, so its copies doubled in every round. A repetition now has a new attempt number.
+
 ## The model
 
 `tests/model/renewal.pml` was written before the code, and found no fault in these rules. The first version of its membership search had 31 million states and took 99 s. Clearing the heap of

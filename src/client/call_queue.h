@@ -87,6 +87,9 @@ class CallQueue {
     return tag.attempt == call.attempt && tag.attempt >= rewind_attempt_ &&
            tag.call_id < get_unsent_id(get_lane(call));
   }
+  // A control call can be sent, and so refused, on two connections. This outdates the other copy,
+  // whose refusal would otherwise double the copies in every round.
+  void start_next_attempt(Call& call) { call.attempt = ++attempt_; }
   // Makes a write and all later ones unsent. The leader refuses those that follow a refused one.
   void rewind_writes(std::uint64_t call_id) {
     ++attempt_;

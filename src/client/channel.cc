@@ -216,10 +216,13 @@ void Channel::handle_call_reply(const Reply& reply) {
 }
 
 // The target still holds the other calls, and their copies would only add to its load.
-void Channel::repeat_refused_call(const Call& call, std::uint64_t call_id) {
+void Channel::repeat_refused_call(Call& call, std::uint64_t call_id) {
   if (get_lane(call) == Lane::kWrite) {
     calls_.rewind_writes(call_id);
   } else {
+    if (get_lane(call) == Lane::kControl) {
+      calls_.start_next_attempt(call);
+    }
     reads_.get_resent_ids().push_back(call_id);
   }
   sender_.request_send();

@@ -81,7 +81,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void handle_batch_reply(const Reply& reply);
   void handle_probe_response(const ClientResponse& response);
   void handle_call_reply(const Reply& reply);
-  void repeat_refused_call(const Call& call, std::uint64_t call_id);
+  void repeat_refused_call(Call& call, std::uint64_t call_id);
   void accept_reply(const Reply& reply);
   void finish_call(std::uint64_t call_id, const Result<Reply>& reply);
   void fail_all_calls(const Error& error);

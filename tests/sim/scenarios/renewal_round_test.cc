@@ -196,6 +196,31 @@ TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfAVoterJumps) {
   EXPECT_EQ(&cluster.get_leader(volume_id), &node_c);
 }
 
+// On a late link each renewal is sent on two connections, and so is refused twice.
+TEST_F(RenewalRound, IsRepeatedOnceForTwoRefusals) {
+  cluster.advance_time(kWriterRenewalInterval + 100ms);  // The link has its control connection.
+  int request_count = 0;
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host& destination, const Frame& frame) {
+    if (parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRenew) {
+      return ++request_count > 1000;
+    }
+    return &destination == &writer.get_client() && frame.type == FrameType::kFlowStatus;
+  });
+  network.set_packet_editor([&](const Host&, const Host&, Packet& packet) {
+    if (auto response = parse_client_response(packet.get_frame());
+        response && response->tag.call_id != 0) {
+      response->verdict = Verdict::kRetry;
+      std::memcpy(packet.content.data(), &*response, sizeof(*response));
+    }
+  });
+
+  cluster.advance_time(kWriterRenewalInterval + 500ms);
+
+  EXPECT_GT(request_count, 35);
+  EXPECT_LT(request_count, 100);  // The longest delay between two attempts is 25 ms.
+  network.set_packet_editor({});
+}
+
 class TtlAfterRenewalRounds : public testing::Test, protected RenewalScenario {
  protected:
   TtlAfterRenewalRounds() : RenewalScenario({}, {.ttl = kTtl}) {
