@@ -30,6 +30,17 @@ A paused `run` cannot drop its reader's sizes and pages, and the watchdog can be
 A running reader cancels the timer once it has dropped its state, so an outage of the cluster kills no job. A value in shared memory would have needed a supervisor that wakes regularly.
 The kill is not synchronous: it starts 50 ms before the writer stops waiting, and a supervisor that is paused too starts it only when it resumes. An expired timer is never set again, so that job still fails.
 
+**The kill is superseded by a stop.** A pause of 3 s failed jobs that 0.3.0 completed, even on a volume that nobody wrote. The options:
+
+| Option | Result |
+|---|---|
+| Rely on the watchdog alone | Not built: it cannot correct `FIONREAD`, and can be paused too |
+| SIGSTOP, and SIGCONT once the reader has a lease; a kill if the stop is late | Pauses of `run` from 1 to 12 s cost only time, also under `bash -m`. A pause of all processes, as in a frozen container, still failed the job |
+| The same, but a late stop fails the job only if the volume's write index has moved | Chosen |
+| Fail only if an open file has changed | Not built: the command can close the file before the reader has the journal |
+
+The timer has an interval, so its expiration count shows whether the stop was late. Parents are stopped first and resumed last, so that a shell with job control sees no stopped child.
+
 ## Symbolic links
 
 The rule of `fs.protected_symlinks`, to trust a link that root owns, does not help: a checkout or `tar -x` by a runner

@@ -5,10 +5,13 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <csignal>
 #include <deque>
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <ranges>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "os/process_stat.h"
@@ -40,15 +43,8 @@ std::optional<std::int64_t> read_parent_id(const FileDescriptor& process) {
              : std::nullopt;
 }
 
-}  // namespace
-
-bool Descendant::send_signal(int signal_number) const {
-  return syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0) == 0 ||
-         errno != EPERM;
-}
-
-bool Descendant::is_active() const {
-  constexpr std::string_view kActiveStates = "RDTt";
+// `states` has letters of the field `State` in /proc/ID/status.
+bool has_thread_in_state(pid_t id, std::string_view states) {
   std::error_code error;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", id), error);
        !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
@@ -56,12 +52,27 @@ bool Descendant::is_active() const {
     std::string line;
     while (std::getline(file, line) && !line.starts_with("State:\t")) {
     }
-    if (file && kActiveStates.find(line.at(line.find('\t') + 1)) != std::string_view::npos) {
+    if (file && states.find(line.at(line.find('\t') + 1)) != std::string_view::npos) {
       return true;
     }
   }
   return false;
 }
+
+FileDescriptor open_process(pid_t id) {
+  return FileDescriptor(open(fmt::format("/proc/{}", id).c_str(), O_DIRECTORY));
+}
+
+}  // namespace
+
+bool Descendant::send_signal(int signal_number) const {
+  return syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0) == 0 ||
+         errno != EPERM;
+}
+
+bool Descendant::is_active() const { return has_thread_in_state(id, "RDTt"); }
+
+bool Descendant::is_stopped() const { return has_thread_in_state(id, "T"); }
 
 // An id may have been reused since it was listed, unless its parent is still the same or has exited
 // and left it to this process. Nothing else can reap a child of this process.
@@ -73,12 +84,41 @@ void visit_descendants(const std::function<void(const Descendant&)>& visit) {
   std::deque<ChildLink> links;
   for (append_children(own_id, links); !links.empty(); links.pop_front()) {
     const auto [id, parent_id] = links.front();
-    const FileDescriptor process(open(fmt::format("/proc/{}", id).c_str(), O_DIRECTORY));
+    const FileDescriptor process = open_process(id);
     const std::int64_t current_parent_id =
         parent_id == own_id ? own_id : read_parent_id(process).value_or(0);
     if (current_parent_id == parent_id || current_parent_id == own_id) {
       append_children(id, links);
       visit({id, current_parent_id == own_id, process.get()});
+    }
+  }
+}
+
+// A process with a pending SIGSTOP cannot fork, so a pass that finds no new process is the last.
+bool stop_descendants(std::vector<pid_t>& stopped_ids) {
+  std::set<pid_t> visited_ids;
+  bool is_permitted = true;
+  for (bool has_found_process = true; is_permitted && std::exchange(has_found_process, false);) {
+    visit_descendants([&](const Descendant& process) {
+      if (visited_ids.insert(process.id).second) {
+        has_found_process = true;
+        if (!process.is_stopped()) {
+          is_permitted &= process.send_signal(SIGSTOP);
+          stopped_ids.push_back(process.id);
+        }
+      }
+    });
+  }
+  return is_permitted;
+}
+
+void resume_descendants(const std::vector<pid_t>& stopped_ids) {
+  std::set<pid_t> current_ids;
+  visit_descendants([&](const Descendant& process) { current_ids.insert(process.id); });
+  for (const pid_t id : std::views::reverse(stopped_ids)) {
+    if (current_ids.contains(id)) {
+      const FileDescriptor process = open_process(id);
+      std::ignore = Descendant{.id = id, .descriptor = process.get()}.send_signal(SIGCONT);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <vector>
 
 namespace ramvol {
 
@@ -13,6 +14,8 @@ struct Descendant {
   [[nodiscard]] bool send_signal(int signal_number) const;
   // Returns whether one of its threads runs, waits for a CPU or a device, or is stopped.
   [[nodiscard]] bool is_active() const;
+  // Returns whether a signal has stopped it.
+  [[nodiscard]] bool is_stopped() const;
 
   pid_t id = 0;
   bool is_child = false;
@@ -21,5 +24,11 @@ struct Descendant {
 
 // Visits each descendant before its children. One that is started meanwhile may be missed.
 void visit_descendants(const std::function<void(const Descendant&)>& visit);
+
+// Sends SIGSTOP to each descendant that is not stopped, and appends its id to `stopped_ids`.
+// Returns false if this process may not signal one of them.
+[[nodiscard]] bool stop_descendants(std::vector<pid_t>& stopped_ids);
+// Sends SIGCONT to children before their parents, since a shell or sudo reacts to a stopped child.
+void resume_descendants(const std::vector<pid_t>& stopped_ids);
 
 }  // namespace ramvol

@@ -21,7 +21,7 @@ constexpr Duration kTerminationTimeout = 500ms;
 Result<JobProcess> JobProcess::create(const JobCommand& command) {
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
-  FileDescriptor lease_timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  FileDescriptor lease_timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
   if (!lease_timer.is_valid()) {
     return make_system_error("timerfd_create");
   }
@@ -48,14 +48,31 @@ void JobProcess::forward_terminal_signal(int signal_number) const {
   send_job_message(socket_, {MessageType::kSignalCommandGroup, signal_number});
 }
 
-// An expired timer stays expired, because the supervisor may have been paused too.
-void JobProcess::set_lease_expiry_time(Time time) {
-  if (time != lease_expiry_time_ && read_boot_clock() < lease_expiry_time_) {
-    lease_expiry_time_ = time;
-    // A value of zero disarms the timer.
-    const itimerspec value{.it_value =
-                               to_timespec(time == kNever ? 0ns : std::max(time - Time(), 1ns))};
-    timerfd_settime(lease_timer_.get(), TFD_TIMER_ABSTIME, &value, nullptr);
+void JobProcess::set_lease_expiry_time(Time time, bool has_missed_write) {
+  has_missed_write_ |= has_missed_write;
+  stop_time_ = time == kNever ? kNever : time - kDescendantStopTimeout;
+  update_lease_timer();
+}
+
+// An expired timer stays expired until the supervisor reports, because it may have been paused too.
+void JobProcess::update_lease_timer() {
+  const Time now = read_boot_clock();
+  if (stop_count_ ? stop_time_ <= now : (stop_time_ == timer_time_ || timer_time_ <= now)) {
+    return;
+  }
+  if (status_.has_run_without_lease && has_missed_write_) {
+    kill_descendants();
+    return;
+  }
+  timer_time_ = stop_time_;
+  // A value of zero disarms the timer.
+  const itimerspec value{
+      .it_interval = to_timespec(kDescendantStopTimeout),
+      .it_value = to_timespec(stop_time_ == kNever ? 0ns : std::max(stop_time_ - Time(), 1ns))};
+  timerfd_settime(lease_timer_.get(), TFD_TIMER_ABSTIME, &value, nullptr);
+  if (const std::optional<int> count = std::exchange(stop_count_, std::nullopt)) {
+    status_.has_run_without_lease = has_missed_write_ = false;
+    send_job_message(socket_, {MessageType::kResumeDescendants, *count});
   }
 }
 
@@ -114,11 +131,15 @@ void JobProcess::handle_message(const JobMessage& message) {
     case MessageType::kDescendantFailed:
       status_.orphan_exit_code = message.value;
       break;
+    case MessageType::kDescendantsStopped:
+      stop_count_ = message.value;
+      update_lease_timer();
+      break;
     case MessageType::kHelperDied:
       status_.has_helper_died = true;
       break;
-    case MessageType::kLeaseExpired:
-      status_.has_lease_expired = true;
+    case MessageType::kStopWasLate:
+      status_.has_run_without_lease = true;
       break;
     case MessageType::kAllExited:
       status_.may_have_descendants = false;

@@ -17,7 +17,8 @@ struct JobStatus {
   int terminated_count = 0;  // The descendants that have got SIGTERM.
   bool is_termination_pending = false;
   bool has_helper_died = false;
-  bool has_lease_expired = false;
+  // Set until the readers have a lease again and have missed no write.
+  bool has_run_without_lease = false;
   bool has_ended = false;  // The command and all its descendants have exited, or cannot be ended.
   bool may_have_descendants = true;
 };
@@ -33,9 +34,15 @@ class JobProcess {
   // For a signal that a terminal has sent to this process group, which the command may have left.
   void forward_terminal_signal(int signal_number) const;
 
-  // The supervisor kills the command and its descendants at `time` of the boot clock, even if this
-  // process is paused. kNever cancels that, unless the previous time has passed.
-  void set_lease_expiry_time(Time time);
+  // The supervisor stops the command and its descendants just before `time` of the boot clock, even
+  // if this process is paused. A later time or kNever cancels the stop, or resumes them. They are
+  // killed instead if the stop was late and a reader has missed a write.
+  void set_lease_expiry_time(Time time, bool has_missed_write);
+
+  // Returns whether the readers have yet to show if the descendants may have used old data.
+  [[nodiscard]] bool is_lease_check_pending() const {
+    return status_.has_run_without_lease && !has_missed_write_;
+  }
 
   // Asks for an update of idle_duration, unless one is pending.
   void sample_activity();
@@ -56,11 +63,15 @@ class JobProcess {
   [[nodiscard]] bool wait_for_message(Duration timeout) const;
   void handle_message(const JobMessage& message);
   void record_end();
+  void update_lease_timer();
 
   pid_t guard_pid_;
   FileDescriptor socket_;
   FileDescriptor lease_timer_;
-  Time lease_expiry_time_ = kNever;
+  Time stop_time_ = kNever;
+  Time timer_time_ = kNever;       // The first expiration of lease_timer_.
+  std::optional<int> stop_count_;  // Of the supervisor, while the descendants are stopped.
+  bool has_missed_write_ = false;  // Since the descendants were last resumed.
   Time last_activity_time_;
   bool is_sample_pending_ = false;
   JobStatus status_;

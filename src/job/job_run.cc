@@ -20,6 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kLeaseCheckTimeout = 10s;
+
 // Returns the working directory if a mount covers it, or will. The command must enter it again, or
 // its relative paths would lead beneath the mount.
 std::optional<fs::path> find_covered_working_directory(const std::vector<MountRequest>& requests) {
@@ -90,9 +92,10 @@ class JobRun {
     }
   }
 
-  void record_lease(const std::string& directory, Time expiry_time) {
+  void record_lease(const std::string& directory, Time expiry_time, bool has_missed_write) {
     lease_expiry_times_[directory] = expiry_time;
-    process_.set_lease_expiry_time(std::ranges::min(lease_expiry_times_ | std::views::values));
+    process_.set_lease_expiry_time(std::ranges::min(lease_expiry_times_ | std::views::values),
+                                   has_missed_write);
   }
 
   Result<void> execute_command(MountedVolumes& volumes) {
@@ -120,6 +123,7 @@ class JobRun {
       process_.kill_descendants();
       volumes.serve_until([this] { return status_.has_ended; });
     }
+    volumes.serve_for(kLeaseCheckTimeout, [this] { return !process_.is_lease_check_pending(); });
     Result<void> result = combine_results(check_mounts(volumes), check_supervisor());
     if (const Error* error = loop.find_credential_error()) {
       result = combine_results(tl::unexpected(*error), result);
@@ -145,10 +149,12 @@ class JobRun {
   }
 
   [[nodiscard]] Result<void> check_supervisor() const {
-    if (status_.has_lease_expired) {
-      return make_error(ErrorCode::kExpired,
-                        "the command was killed, because `ramvol run` was paused beyond the lease "
-                        "of a read-only mount, whose open files could then have been out of date");
+    if (status_.has_run_without_lease) {
+      return make_error(
+          ErrorCode::kExpired,
+          "the job has failed, because `ramvol run` was paused beyond the lease "
+          "of a read-only mount and could not stop the command in time. The volume may have been "
+          "written meanwhile, so the command's open files may have been out of date");
     }
     if (status_.has_helper_died && completion_.has_command_succeeded()) {
       return make_error(ErrorCode::kSystem,

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -13,6 +14,7 @@
 #include "api/client_config.h"
 #include "base/error.h"
 #include "base/signals.h"
+#include "base/thread_priority.h"
 #include "job/job_descendants.h"
 #include "net/boot_clock.h"
 
@@ -98,12 +100,16 @@ class JobSupervisor {
     // Survives a SIGKILL of the job's process group, which some descendants may have left. From
     // another group of the same session, the command's exit could cause SIGHUP for an orphaned one.
     setsid();
+    raise_thread_priority();  // A busy job must not delay handle_lease_timer().
     while (!must_kill_ && reap_children()) {
       if (getppid() != guard_pid_) {  // Nothing would follow this process's own death.
         send_job_message(socket_, {MessageType::kHelperDied});
         break;
       }
       wait_for_event(*child_signals);
+    }
+    if (pollfd timer{lease_timer_.get(), POLLIN}; poll(&timer, 1, /*timeout=*/0) > 0) {
+      handle_lease_timer();
     }
     if (kill_descendants()) {
       send_job_message(socket_, {MessageType::kAllExited});
@@ -176,7 +182,23 @@ class JobSupervisor {
       send_job_message(socket_, {MessageType::kDescendantsTerminated, terminate_descendants()});
     } else if (message.type == MessageType::kKillDescendants) {
       must_kill_ = true;
+    } else if (message.type == MessageType::kResumeDescendants && message.value == stop_count_) {
+      resume_descendants(std::exchange(stopped_ids_, {}));
     }
+  }
+
+  // A descendant that has run beyond the timer's second expiration may have used old data. The read
+  // fails if `ramvol run` has just set a later time.
+  void handle_lease_timer() {
+    const bool are_stopped = stop_descendants(stopped_ids_);
+    std::uint64_t expiration_count = 0;
+    std::ignore = read(lease_timer_.get(), &expiration_count, sizeof(expiration_count));
+    if (!are_stopped || expiration_count > 1) {
+      send_job_message(socket_, {MessageType::kStopWasLate});
+    }
+    const itimerspec disarmed_value{};
+    timerfd_settime(lease_timer_.get(), 0, &disarmed_value, nullptr);
+    send_job_message(socket_, {MessageType::kDescendantsStopped, ++stop_count_});
   }
 
   void wait_for_event(const FileDescriptor& child_signals) {
@@ -185,8 +207,7 @@ class JobSupervisor {
     poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
     receive_signal(child_signals);
     if (descriptors[2].revents != 0) {
-      send_job_message(socket_, {MessageType::kLeaseExpired});
-      must_kill_ = true;
+      handle_lease_timer();
     } else if (descriptors[1].revents != 0) {
       // Without a message, the mounts have died with `ramvol run`.
       handle_message(
@@ -200,6 +221,8 @@ class JobSupervisor {
   pid_t command_pid_ = 0;
   Time exit_time_ = kNever;  // Of the command.
   std::set<pid_t> terminated_ids_;
+  std::vector<pid_t> stopped_ids_;  // Parents precede their children.
+  int stop_count_ = 0;
   bool has_reported_failure_ = false;
   bool must_kill_ = false;
 };

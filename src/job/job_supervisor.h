@@ -25,6 +25,10 @@ inline constexpr int kSignalExitCodeBase = 128;
 // none gets SIGTERM from the supervisor before then.
 inline constexpr Duration kDescendantGracePeriod = 500ms;
 
+// The supervisor begins to stop the descendants this long before the lease of a reader expires. A
+// running reader has cancelled that 100 ms earlier.
+inline constexpr Duration kDescendantStopTimeout = 150ms;
+
 // `wait_status` comes from waitpid().
 int to_shell_exit_code(int wait_status);
 
@@ -43,13 +47,15 @@ struct JobMessage {
     kSampleActivity,
     kTerminateDescendants,
     kKillDescendants,
+    kResumeDescendants,  // Has the value of the last kDescendantsStopped.
     // From the supervisor or the guard.
     kCommandExited,          // Has the exit code.
     kActivitySampled,        // Has 1 if a descendant is active, and else 0.
     kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
     kDescendantFailed,       // Has the exit code of the first orphan that failed.
-    kHelperDied,             // These two precede a SIGKILL that was not requested.
-    kLeaseExpired,
+    kDescendantsStopped,     // Has the number of such messages so far.
+    kStopWasLate,            // Precedes that message if a descendant may have run beyond the lease.
+    kHelperDied,             // Precedes a SIGKILL that was not requested.
     kAllExited,
   };
 
@@ -61,8 +67,9 @@ void send_job_message(const FileDescriptor& socket, JobMessage message);
 // Returns nothing once the processes at the other end have exited.
 std::optional<JobMessage> receive_job_message(const FileDescriptor& socket);
 
-// The main function of the guard, which forks the supervisor. That kills the command and its
-// descendants when the timerfd `lease_timer` expires.
+// The main function of the guard, which forks the supervisor. That stops the command and its
+// descendants when the timerfd `lease_timer` expires. The stop is late if it expires a second time
+// first.
 Result<void> run_job_guard(FileDescriptor socket, FileDescriptor lease_timer,
                            const JobCommand& command);
 

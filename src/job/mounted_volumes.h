@@ -34,6 +34,7 @@ class MountedVolumes {
 
   // Serves all mounts until `condition` holds.
   void serve_until(const std::function<bool()>& condition);
+  void serve_for(Duration duration, const std::function<bool()>& is_cancelled);
 
   // Unmounts and releases every volume, and returns the combined result. Seals and publishes only
   // what `completion` accepts, and only if every volume has saved its changes. An incomplete volume
@@ -86,7 +87,6 @@ class MountedVolumes {
   template <typename T, typename Start>
   std::optional<Result<T>> wait_for_root(const Start& start,
                                          const std::function<bool()>& is_cancelled);
-  void serve_for(Duration duration, const std::function<bool()>& is_cancelled);
   Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
                                     const std::function<bool()>& is_cancelled);
   // Sets the route and the attachment. Leaves the latter null if it is cancelled.

@@ -10,6 +10,12 @@
 
 namespace ramvol {
 
+// `expiry_time` is the boot clock's time after which a reader's kernel can answer with an old size
+// or page, unless the mount has called again. kNever: the kernel has no such state.
+// `has_missed_write` is set if the previous time has passed, and the volume may have been written
+// meanwhile.
+using LeaseObserver = std::function<void(Time expiry_time, bool has_missed_write)>;
+
 struct MountOptions {
   std::string directory;
   std::string mount_target;   // Names `directory` for the system calls that mount and unmount.
@@ -21,9 +27,7 @@ struct MountOptions {
   bool may_publish = false;               // See FileSystemOptions.
   bool may_be_unmounted = false;          // An unmount by another process is a regular end.
   std::shared_ptr<RequestObserver> request_observer;  // May be null.
-  // A live reader calls it with the boot clock's time after which its kernel can answer with an old
-  // size or page, unless the mount has called it again. kNever: the kernel has no such state.
-  std::function<void(Time)> lease_observer;
+  LeaseObserver lease_observer;  // May be empty. Only an unsealed reader calls it.
 };
 
 }  // namespace ramvol

@@ -47,13 +47,42 @@ def change_file(writer):
         file.write(b"new data")
 
 
-def test_command_is_killed_at_the_end_of_the_lease_of_a_paused_reader(writer, job):
+def is_stopped(process):
+    return process.status() == psutil.STATUS_STOPPED
+
+
+@pytest.mark.parametrize("is_watchdog_paused", [False, True], ids=["alone", "with-watchdog"])
+def test_command_waits_for_its_paused_reader(writer, job, is_watchdog_paused):
     process, command, log_path = job
-    with pause_processes([process]):
+    watchdog = next(child for child in process.children() if child.name() == "ramvol-watchdog")
+    with pause_processes([process, watchdog] if is_watchdog_paused else [process]):
         change_file(writer)
-        wait_until(lambda: not is_alive(command), "the command was killed", timeout=5)
-    assert process.wait(30) == EXIT_CODES["expired"]
-    assert "was paused beyond the lease" in log_path.read_text()
+        wait_until(lambda: is_stopped(command), "the command was stopped", timeout=5)
+        process.stdin.close()
+    assert (process.wait(30), log_path.read_text().splitlines()[-2:]) == (
+        0, ["size 8", "page b'new'"]
+    )
+
+
+def test_each_pause_resumes_only_the_descendants_that_it_stopped(cluster, writer, tmp_path):
+    (writer.path / "file").write_bytes(b"old")
+    process, log_path = cluster.spawn(
+        "run", "--volume", f"files:{tmp_path}:ro", "--", "sh", "-c",
+        "exec 3< $0; cat <&3; sleep 600 & a=$!; setsid sleep 600 & echo ' ids' $a $!; cat",
+        tmp_path / "file", stdin=subprocess.PIPE,
+    )
+    wait_until(lambda: "\n" in log_path.read_text(), "the command had started its children")
+    stopped_child, child = (psutil.Process(int(word)) for word in log_path.read_text().split()[2:])
+    with pause_processes([stopped_child]):
+        for _ in range(2):
+            with open(tmp_path / "file", "rb") as file:  # A lease ends only after a read.
+                file.read()
+                with pause_processes([process]):
+                    wait_until(lambda: is_stopped(child), "the child was stopped", timeout=10)
+            wait_until(lambda: not is_stopped(child), "the child was resumed")
+        assert is_stopped(stopped_child)
+    process.stdin.close()
+    assert process.wait(30) == 0, log_path.read_text()
 
 
 @pytest.mark.parametrize("does_command_exit", [False, True], ids=["running", "exited"])
@@ -68,6 +97,19 @@ def test_job_fails_if_its_supervisor_was_paused_with_the_reader(writer, job, doe
         change_file(writer)
         time.sleep(1)  # The reader gets a new lease.
     assert process.wait(30) == EXIT_CODES["expired"], log_path.read_text()
+
+
+@pytest.mark.parametrize("does_command_exit", [False, True], ids=["running", "exited"])
+def test_job_survives_a_pause_with_its_supervisor_if_nothing_is_written(job, does_command_exit):
+    process, command, log_path = job
+    with pause_processes([process, command.parent()]):
+        time.sleep(2.5)  # The lease expires.
+        if does_command_exit:
+            process.stdin.close()
+            time.sleep(0.5)
+    time.sleep(1)
+    process.stdin.close()
+    assert (process.wait(30), log_path.read_text().splitlines()[-1]) == (0, "page b'old'")
 
 
 def test_command_is_killed_with_its_reader(job):

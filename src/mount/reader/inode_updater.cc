@@ -27,7 +27,7 @@ InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSessi
                            Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
                            PageWatchdog& watchdog,
                            std::unique_ptr<HelperThread> notification_thread,
-                           std::function<void(Time)> lease_observer)
+                           LeaseObserver lease_observer)
     : loop_(loop),
       file_system_(file_system),
       session_(session),

@@ -23,7 +23,7 @@ class InodeUpdater {
   InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSession& reader_session,
                Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
                PageWatchdog& watchdog, std::unique_ptr<HelperThread> notification_thread,
-               std::function<void(Time)> lease_observer);
+               LeaseObserver lease_observer);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
   // returns true and the probes are idle.

@@ -12,8 +12,8 @@ constexpr Duration kLeaseRetryTimeout = 8s;
 // For an lseek() whose FUSE_GETATTR was answered just before an expiry, and which has yet to read
 // the size.
 constexpr Duration kSizeRaiseDelay = 200ms;
-// From the start of an expiry to shortly before the writer stops waiting for this reader.
-constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout - 50ms;
+// From the start of an expiry to the time at which the writer stops waiting for this reader.
+constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout;
 // The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
 constexpr Duration kBlockedInvalidationTimeout = 100ms;
 
@@ -181,8 +181,28 @@ void PageReader::publish_expiry_time() {
   }
   watchdog_.set_size_expiry_time(expiry_time_);
   if (lease_observer_) {
-    lease_observer_(expiry_time_ == kNever ? kNever : expiry_time_ + kLeaseObserverDelay);
+    notify_lease_observer();
   }
+}
+
+// An expiry does not correct the answer of FIONREAD. So after a pause, the observer gets a new time
+// only once the kernel is current, or the volume has been unreachable for kLeaseRetryTimeout.
+void PageReader::notify_lease_observer() {
+  const Time now = get_time();
+  const LogIndex index = reader_session_.get_current_index();
+  const bool has_expired = now >= observed_expiry_time_;
+  const bool has_lease = now < reader_session_.get_expiry_time(index);
+  if (has_expired && !has_lease) {
+    lease_retry_deadline_ = std::min(lease_retry_deadline_, now + kLeaseRetryTimeout);
+    if (now < lease_retry_deadline_) {
+      return;
+    }
+  }
+  const bool has_missed_write = has_expired && (!has_lease || index != observed_index_);
+  lease_retry_deadline_ = kNever;
+  observed_index_ = index;
+  observed_expiry_time_ = expiry_time_ == kNever ? kNever : expiry_time_ + kLeaseObserverDelay;
+  lease_observer_(observed_expiry_time_, has_missed_write);
 }
 
 Time PageReader::poll() {

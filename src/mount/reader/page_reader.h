@@ -12,6 +12,7 @@
 
 #include "fs/prefetch/prefetcher.h"
 #include "fs/reader/reader_session.h"
+#include "mount/mount_options.h"
 #include "mount/reader/kernel_view.h"
 #include "mount/reader/page_invalidator.h"
 #include "mount/reader/page_watchdog.h"
@@ -25,7 +26,7 @@ class PageReader {
   PageReader(FileSystem& file_system, ReaderSession& reader_session, Prefetcher& prefetcher,
              FuseSession& session, KernelView& view, ProbePool& probes,
              PageInvalidator& invalidator, PageWatchdog& watchdog,
-             std::function<void(InodeId)> request_update, std::function<void(Time)> lease_observer)
+             std::function<void(InodeId)> request_update, LeaseObserver lease_observer)
       : file_system_(file_system),
         reader_session_(reader_session),
         prefetcher_(prefetcher),
@@ -75,6 +76,7 @@ class PageReader {
   void send_reply(const Read& read, const FileResult<Bytes>& data);
   void schedule_expiry();
   void publish_expiry_time();
+  void notify_lease_observer();
   void record_raised_size(InodeId inode_id);
   void expire_files();
   void fail_blocking_reads();
@@ -88,7 +90,10 @@ class PageReader {
   PageInvalidator& invalidator_;
   PageWatchdog& watchdog_;
   std::function<void(InodeId)> request_update_;
-  std::function<void(Time)> lease_observer_;
+  LeaseObserver lease_observer_;
+  Time observed_expiry_time_ = kNever;  // The last argument of lease_observer_.
+  LogIndex observed_index_ = 0;         // The current index at that call.
+  Time lease_retry_deadline_ = kNever;  // Set while that time has passed, and there is no lease.
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;
   Time expiry_time_ = kNever;
