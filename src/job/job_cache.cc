@@ -2,11 +2,22 @@
 
 #include <algorithm>
 #include <regex>
+#include <tuple>
 
 #include "base/error.h"
 #include "base/terminal_text.h"
 
 namespace ramvol {
+namespace {
+
+// No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl ends.
+void delete_clone(ClientStack& stack, VolumeId clone_id) {
+  std::ignore = stack.wait_for_result<void>([&](const auto& callback) {
+    stack.get_root_client().delete_volume_by_id(clone_id, callback);
+  });
+}
+
+}  // namespace
 
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
                             Callback<VolumeRoute> callback) {
@@ -48,17 +59,21 @@ void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
         fmt::format("key={0} keeps its version: this job started without it, but it is not "
                     "lost; if it stays unavailable, run `ramvol cache delete {0}`",
                     result_->key));
-    return;
+    return delete_clone(stack, clone_id);
   }
   const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
   });
   result_->is_published = result.has_value();
   if (!result) {
-    const bool is_refused = result.error().code == ErrorCode::kAlreadyExists;
+    const ErrorCode code = result.error().code;
+    const bool is_refused = code == ErrorCode::kAlreadyExists;
     print_warning(fmt::format("key={} {} version: {}", result_->key,
                               is_refused ? "keeps its" : "may still have its previous",
                               format_error(result.error())));
+    if (is_refused || code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied) {
+      delete_clone(stack, clone_id);
+    }
   }
 }
 

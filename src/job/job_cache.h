@@ -40,7 +40,7 @@ class JobCache {
   bool skip_restored_version(const Error& mount_error);
 
   // Points the first key at the sealed clone, unless the job has skipped a version of that key
-  // which was only unavailable. A failure is only a warning.
+  // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.
   void publish_clone(ClientStack& stack, VolumeId clone_id);
 
   // Replaces the generated name of the clone, which its user never sees, by the first key.

@@ -118,6 +118,19 @@ def test_a_pull_requests_token_reads_main_and_cannot_publish_it(start_cluster):
     assert_error(restoration, "permission_denied")
 
 
+def test_a_refused_publication_leaves_no_clone_in_the_quota(start_cluster):
+    cluster = start_cluster(3)
+    main = create_tenant(cluster, "red")
+    pull_request = issue_tenant_token(cluster, "red", "--read", "main")
+    run_job(main, "--cache", "main", "echo trusted > a")
+    expected_names = list_names(main)
+
+    result = run_job(pull_request, "--cache", "main", "echo untrusted > a")
+
+    assert "may not write name=main" in result.stderr.decode()
+    assert list_names(main) == expected_names
+
+
 def test_a_token_cannot_select_another_tenant(start_cluster):
     cluster = start_cluster(3)
     red, blue = create_tenant(cluster, "red"), create_tenant(cluster, "blue")
