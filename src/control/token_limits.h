@@ -10,8 +10,8 @@ inline constexpr auto kMaxTokenTtl = 24h * 3650;
 // Of the token that keeps the running clients of a replaced secret working.
 inline constexpr auto kInterimTokenTtl = 24h;
 
-// A token counts until it expires, also if it is revoked. The holders of tokens get only half of
-// each limit for the cluster, so they cannot block an operator.
+// A token counts until it expires, and a revoked one for kRevocationMargin longer. The holders of
+// tokens get only half of each limit for the cluster, so they cannot block an operator.
 inline constexpr std::size_t kMaxTokenCount = 100'000;
 inline constexpr std::size_t kMaxDerivedTokensPerTenant = 4096;
 inline constexpr std::size_t kMaxRevocationCount = 32'768;

@@ -166,9 +166,9 @@ Result<void> check_revocation_count(ClusterState& state, const Claims& caller) {
                                                    is_revoked_itself),
                              kMaxDerivedRevocationsPerTenant)) {
     return make_error(ErrorCode::kNoSpace,
-                      "the tenant has revoked {} tokens that have not expired, which is the limit; "
-                      "an operator can revoke the token that has created them",
-                      kMaxDerivedRevocationsPerTenant);
+                      "the tenant has {} revoked tokens, which is the limit; each counts until {} "
+                      "after its expiry, and an operator can still revoke tokens",
+                      kMaxDerivedRevocationsPerTenant, format_duration(kRevocationMargin));
   }
   return {};
 }
@@ -331,8 +331,12 @@ void TokenCollector::collect_if_due() {
   auto token = tokens.get_entries().lower_bound(next_token_id_);
   for (int count = 0; token != tokens.get_entries().end() && count < kMaxVisitsPerStep; ++count) {
     const auto& [token_id, entry] = *token++;
-    if (has_ended(context_, entry)) {
-      if (now < entry.claims.expiry_time && table.is_revoked(get_value(token_id))) {
+    const bool has_revocation = table.is_revoked(get_value(token_id));
+    // Only the token's record tells check_revocation_count() the tenant of a revocation, so it
+    // stays for kRevocationMargin too.
+    const bool is_within_margin = has_revocation && now >= entry.claims.expiry_time;
+    if (has_ended(context_, entry) && !is_within_margin) {
+      if (has_revocation) {
         ended_ids.push_back(get_value(token_id));
       }
       tokens.erase_token(token_id);

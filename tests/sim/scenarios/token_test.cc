@@ -264,6 +264,29 @@ TEST_F(Tokens, LeaveNoStateAfterTheirExpiry) {
   EXPECT_EQ(call_root(&RootClient::list_tokens).value().size(), 1);
 }
 
+// Otherwise a tenant could fill the table with the revocations of tokens that expire at once, and
+// no other tenant could revoke a token.
+TEST_F(Tokens, CountTowardTheRevocationLimitOfTheirTenantUntilTheRevocationIsErased) {
+  const auto create_and_revoke_token = [](const Caller& creator) {
+    const IssuedToken token =
+        creator.call_root(&RootClient::create_token, CreateTokenOptions{.ttl = 1min}).value();
+    return creator.call_root(&RootClient::revoke_token, token.credential.principal.claims.token_id);
+  };
+  for (std::size_t index = 0; index < kMaxDerivedRevocationsPerTenant; ++index) {
+    ASSERT_OK(create_and_revoke_token(red));
+  }
+
+  cluster.get_scheduler().wall_time_offset = 2min;
+  cluster.advance_time(5s);
+
+  EXPECT_EQ(red.call_root(&RootClient::list_tokens).value().size(), 1);
+  EXPECT_ERROR(create_and_revoke_token(red), ErrorCode::kNoSpace);
+  EXPECT_OK(create_and_revoke_token(create_tenant("blue")));
+  cluster.get_scheduler().wall_time_offset = kRevocationMargin + 2min;
+  cluster.advance_time(5s);
+  EXPECT_OK(create_and_revoke_token(red));
+}
+
 // The parameter is the number of the five root voters that are lost.
 class TokenRecovery : public testing::TestWithParam<int>, protected TokenScenario {
  protected:
