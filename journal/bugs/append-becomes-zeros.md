@@ -28,3 +28,6 @@ No reply makes the kernel copy the bytes again: a short write ends the call, and
 Found by an independent, model-run test, once [the guard ran on more kernels](version-gate-disabled-append-guard.md): 6 calls in a load of 200 s. A write with `O_DIRECT` drops its pages before it raises the size.
 That waited for the lock of a page whose read the guard was withholding until the size had risen. The guard now stores the bytes of every such append before its reply, which raises the size.
 Only raising it would let a page that was read earlier be written back with zeros. The test is `test_direct_append_completes_beside_a_fault_on_its_first_page`.
+
+The guard also remembered an append after a truncation had removed it. A read then waited for a later `ftruncate` or `fallocate` to reach that size, which can wait for the page. `FUSE_SETATTR` now ends that state.
+The test is `test_extension_completes_beside_a_fault_on_the_page_of_a_truncated_append`.

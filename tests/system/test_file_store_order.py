@@ -287,3 +287,28 @@ def test_direct_append_completes_beside_a_fault_on_its_first_page(cluster, write
         with assert_duration_below(10, "the append"):  # A timeout of 12 s would end a deadlock.
             assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
     assert read_saved_files(cluster, "log") == [b"S" + head[1:] + tail]
+
+
+@pytest.mark.parametrize("extend_file", [
+    os.ftruncate, lambda descriptor, size: os.posix_fallocate(descriptor, 0, size)
+], ids=["ftruncate", "fallocate"])
+def test_extension_completes_beside_a_fault_on_the_page_of_a_truncated_append(
+    cluster, writer, extend_file
+):
+    path = writer.path / "log"
+    with open(path, "w+b", buffering=0) as log:
+        for _ in range(2):
+            log.write(b"x" * 1000)
+        log.truncate(100)
+        os.pread(log.fileno(), 1, 0)  # The mount stores no page that the kernel has once filled.
+        with map_without_descriptor(path, 100) as memory:
+            os.posix_fadvise(log.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+                pids = [fork_call(lambda: extend_file(log.fileno(), PAGE_SIZE))]
+                wait_until_blocked_in(pids[0], "request_wait_answer")
+                time.sleep(0.5)  # The request that waits for the daemons is then the extension.
+                pids.append(fork_call(lambda: memory[0]))
+                wait_until_blocked_in(pids[1], PAGE_FAULT_WAIT + "|request_wait_answer")
+            with assert_duration_below(10, "the call"):  # A timeout of 12 s would end a deadlock.
+                assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+    assert read_saved_files(cluster, "log") == [b"x" * 100 + bytes(PAGE_SIZE - 100)]

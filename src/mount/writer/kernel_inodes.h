@@ -77,7 +77,8 @@ struct KernelInode {
   std::uint64_t size_limit = kMaxFileBytes;
   bool has_last_page_write_back = false;
   std::uint32_t short_write_count = 0;  // Of the last write(). See buffer_populator.h.
-  // The end of the last append within its first page.
+  // The end of the last append within its first page. 0 after FUSE_SETATTR, whose sender holds the
+  // inode's lock and may shrink the file: a read must not wait for a later extension to that size.
   std::uint64_t appended_tail_end = 0;
   // No write() among this many withdrawn requests has left bytes in its pages. Empty if no later
   // one can have either.

@@ -77,6 +77,7 @@ void change_attributes(const FuseRequest& request, InodeId inode_id,
                        const AttributeChange& requested_change, bool has_descriptor) {
   WriterMount& mount = get_writer(request);
   const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/has_descriptor);
+  mount.kernel_inodes.get_inode(inode_id).appended_tail_end = 0;
   const FileResult<AttributeChange> checked_change =
       apply_setgid_rule(request, inode_id, requested_change);
   if (!checked_change) {
