@@ -293,7 +293,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The recorder took a short listing for an empty directory](bugs/test-recorder-short-listing.md)
 - [Tests that unmount could wait for a concurrent test](bugs/tests-copy-mounts.md)
 - [Tests of undone renames failed beside many mounts](bugs/tests-share-mount-table.md)
-- [Open: a token fails after all three replicas have moved](bugs/token-after-three-drains.md)
+- [A token failed after all three replicas have moved](bugs/token-after-three-drains.md)
 - [A token holder could give another holder forged data](bugs/token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bugs/token-pins-memory.md)
 - [A reader's read of 1 MiB mixed two writes](bugs/torn-read-on-reader.md)

@@ -25,6 +25,17 @@ That makes a grant a second older, so the lease grew from 5 to 6 s. A node that 
 A lease of one leader would make each failover wait for handshakes with 16 nodes. So the lease belongs to the epoch, and its end reaches the voters with each answer.
 The root group's own time could not carry it: that clock is a lower bound on elapsed time, and a lease needs an upper bound.
 
+Measured in the simulator on 100 nodes, with the check of the lease switched off and on. Each figure is the median and the maximum of 9 seeds, in seconds, from the fault until a new client's lookup is answered.
+
+| Fault | Round trip | Without the lease | With it |
+|---|---|---|---|
+| The leader loses power | 0.2 ms | 1.004, 1.260 | 0.987, 1.052 |
+| | 50 ms | 1.433, 1.930 | 1.433, 1.930 |
+| Its daemon restarts | 0.2 ms | 0.008, 0.008 | 0.008, 0.008 |
+| | 50 ms | 0.700, 0.701 | 0.700, 0.701 |
+
+A creation gave the same picture. The first row differs by the draws of its election timeouts. The simulator has no CPU costs, so it does not show the 16 handshakes that a restarted leader awaits.
+
 ## Keys
 
 | Option | Result |
@@ -39,4 +50,4 @@ A first draft raised the flag only for the version that a request replaced. That
 **Cost.** A recovery takes 7.5 s longer. While more than half of the grantors are down, known names are refused too, which 0.3.0 served. A cluster of five that has lost three nodes keeps no key.
 Before the finalization, the partial protection of 0.3.0 is gone.
 
-**Tests.** `RootLease*`, `RecoveryWithoutMostGrantors.*`, `LossOfAllVoters.Restores*`, `SecondRecovery.*`.
+**Tests.** `RootLease*`, `RootExclusion.*`, `RecoveryWithoutMostGrantors.*`, `LossOfAllVoters.Restores*`, `SecondRecovery.*`.

@@ -42,6 +42,24 @@ def test_ttl_of_an_unavailable_volume_is_removed(start_cluster):
 
 
 @pytest.mark.long_fault
+def test_status_says_why_names_are_refused(start_cluster):
+    cluster = start_cluster(7, "64MiB")
+    nodes = sorted(cluster.list_nodes(), key=lambda node: (node["root_voter"], node["root_leader"]))
+    paused_names = [node["name"] for node in nodes[:4]]  # Three voters keep the root's majority.
+
+    def find_lease_problem() -> str | None:
+        return next((text for text in cluster.run_json("status")["problems"] if "lease" in text), None)
+
+    with cluster.pause_daemons(*paused_names):
+        problem = wait_until(find_lease_problem, "the lapse of the root's lease")
+        creation = cluster.run("volume", "create", "new", "--size", "1MiB", check=False)
+
+    assert all(name in problem for name in paused_names)
+    assert "lease" in assert_error(creation, "no_quorum")
+    cluster.run("volume", "create", "new", "--size", "1MiB")
+
+
+@pytest.mark.long_fault
 def test_recovery_by_a_minority_needs_force(start_cluster):
     cluster = start_cluster(7, "128MiB")
     names = cluster.get_root_voters()[:4]

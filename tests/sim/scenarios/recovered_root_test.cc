@@ -809,6 +809,16 @@ TEST_P(InheritedRecords, KeepTheNameOfAVolumeWhoseNodesStaySilent) {
   EXPECT_OK(create_files_volume({"other", {kMiB}}));
 }
 
+// A firewall can refuse the connections to nodes that run.
+TEST_P(InheritedRecords, FreeNoUnknownNameWhileNodesOtherThanVotersRefuseConnections) {
+  lose_root();
+  cluster.get_node(12).kill_anchor();
+  cluster.get_node(13).kill_anchor();
+  recover_root();
+
+  EXPECT_ERROR(create_files_volume({"new", {kMiB}}), ErrorCode::kNoQuorum);
+}
+
 TEST_P(InheritedRecords, FreeNoNameThatWasTakenAfterTheirLastChange) {
   const Nodes voters = get_voters(get_root_id());
   const Nodes outdated_voters = {voters[3], voters[4]};
