@@ -15,6 +15,9 @@ which nodes had died together, or were still silent ([names](../bugs/previous-ro
 
 The lease needs half, and a recovery more than half. The other way round, a cluster in two zones would lose its names with one zone, and two halves could both recover.
 
+The first version left replaced anchors out of the count, like removed ones. An independent, model-run test showed that wrong: on 11 nodes, one reboot of a fenced node gave the old root 5 of 10, and both roots created one name.
+A replaced anchor now counts against the lease unless all others renew it, and against a recovery unless none is silent. Replaced root voters stay exempt in a recovery: otherwise 7 nodes with three new voters and one silent node would need `--force`, which checks nothing.
+
 ## Messages
 
 The first version sent a request and a grant of their own after each heartbeat. The idle tests refused that: 4.0 messages per node and second instead of 2.0 on 7 nodes, and 2.9 on 66. Both now ride in the heartbeat and its answer.

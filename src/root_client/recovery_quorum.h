@@ -15,7 +15,8 @@ struct RecoverySurvey {
 };
 
 struct RecoveryQuorum {
-  // Fails unless more grantors have answered than are silent, in each list.
+  // Fails if a list has silent grantors, and those that have answered do not outnumber them
+  // together with the replaced ones that are no root voters.
   Result<void> majority;
   // Every acknowledged change of a key has reached two replicas of its previous version.
   bool has_complete_key_history = false;

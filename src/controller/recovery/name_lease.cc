@@ -1,6 +1,7 @@
 #include "controller/recovery/name_lease.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/coverage.h"
@@ -46,14 +47,19 @@ T NameLease::get_quorum_value(T Grant::* field) const {
   std::optional<T> quorum_value;
   for (const GrantorList* grantors : {&get_set().grantors(), &get_set().outgoing_grantors()}) {
     std::vector<T> values;
+    std::size_t replaced_count = 0;
     for (const control::Grantor& grantor : *grantors) {
-      if (find_grantor(state_, get_incarnation(grantor)) != nullptr) {
-        values.push_back(grants_.at(get_incarnation(grantor)).*field);
+      const Node* node = state_.find_node(get_incarnation(grantor));
+      if (node != nullptr && !node->is_gone()) {
+        values.push_back(grants_.at(node->incarnation).*field);
+      } else if (node == nullptr || !node->record.is_removed()) {
+        ++replaced_count;
       }
     }
     if (!values.empty()) {
-      std::ranges::sort(values);
-      const T value = values[values.size() / 2];
+      std::ranges::sort(values, std::greater());
+      const std::size_t half_count = (values.size() + replaced_count + 1) / 2;
+      const T value = values[std::min(half_count, values.size()) - 1];
       quorum_value = std::min(quorum_value.value_or(value), value);
     }
   }

@@ -41,7 +41,8 @@ class NameLease {
 
   [[nodiscard]] const control::GrantorSet& get_set() const { return state_.get_grantor_set(); }
   // Returns the highest value of `field` that at least half of the grantors have reached, in each
-  // of the two lists. Nodes that are gone do not count.
+  // of the two lists. Removed nodes do not count. A replaced anchor may have been fenced, so it
+  // counts against the value, unless every remaining grantor has reached that.
   template <typename T>
   [[nodiscard]] T get_quorum_value(T Grant::* field) const;
   [[nodiscard]] bool is_set_confirmed() const;

@@ -147,6 +147,41 @@ TEST_F(RootLease, IsNotRegainedThroughNewNodes) {
   EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
+// The claim of a recovery ends with its anchor.
+TEST_F(RootLease, IsNotRegainedThroughTheReplacementOfAFencedGrantor) {
+  Nodes old_nodes = list_nodes(0, 5);
+  separate_nodes(old_nodes);
+  ASSERT_OK(call_root(&RootClient::recover_root));
+
+  old_nodes.push_back(&cluster.get_node(10));
+  network.heal_partitions();
+  separate_nodes(old_nodes);
+  cluster.get_node(10).replace_anchor();
+  cluster.advance_time(25s);
+
+  EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
+}
+
+TEST_F(RootLease, AllowsNoSecondRecoveryThroughTheReplacementOfFencedGrantors) {
+  Nodes old_nodes = list_nodes(0, 2);
+  std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));
+  separate_nodes(old_nodes);
+  // Node 2 to 4 elect a leader, which the first recovery must not find.
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.request().has_get_status() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  cluster.get_operator_client().call_root(&RootClient::recover_root);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(2)); }, 30s));
+
+  std::ranges::copy(list_nodes(9, 11), std::back_inserter(old_nodes));
+  network.heal_partitions();
+  separate_nodes(old_nodes);
+  std::ranges::for_each(list_nodes(9, 11), &SimulatedNode::replace_anchor);
+
+  EXPECT_ERROR(old_client.call_root(&RootClient::recover_root).wait_for_result(),
+               ErrorCode::kNoQuorum);
+}
+
 TEST_F(RootLease, LapsesWithoutMostNodesAndStatusSaysWhy) {
   std::ranges::for_each(list_nodes(5, 11), &SimulatedNode::stop_daemon);
   cluster.advance_time(25s);
