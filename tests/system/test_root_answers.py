@@ -48,7 +48,8 @@ def test_status_says_why_names_are_refused(start_cluster):
     paused_names = [node["name"] for node in nodes[:4]]  # Three voters keep the root's majority.
 
     def find_lease_problem() -> str | None:
-        return next((text for text in cluster.run_json("status")["problems"] if "lease" in text), None)
+        problems = cluster.run_json("status")["problems"]
+        return next((text for text in problems if "lease" in text), None)
 
     with cluster.pause_daemons(*paused_names):
         problem = wait_until(find_lease_problem, "the lapse of the root's lease")
