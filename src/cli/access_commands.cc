@@ -15,7 +15,7 @@
 namespace ramvol {
 namespace {
 
-struct CreateOptions {
+struct TokenOptions {
   std::string volume_name;
   CreateTokenOptions token;
   bool is_legacy = false;
@@ -36,7 +36,7 @@ Json convert_expiry(WallTime time) {
   return time == kNoExpiry ? Json() : Json(format_expiry(time));
 }
 
-Result<void> validate_create_options(const CreateOptions& options) {
+Result<void> validate_token_options(const TokenOptions& options) {
   const CreateTokenOptions& token = options.token;
   const Claims patterns{.read_patterns = token.read_patterns,
                         .write_patterns = token.write_patterns};
@@ -83,8 +83,8 @@ std::vector<Address> select_seed_addresses(ClientStack& stack) {
   return addresses;
 }
 
-Result<void> run_create(CommandContext& context, const CreateOptions& options) {
-  RAMVOL_RETURN_IF_ERROR(validate_create_options(options));
+Result<void> run_token_create(CommandContext& context, const TokenOptions& options) {
+  RAMVOL_RETURN_IF_ERROR(validate_token_options(options));
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const Credential& credential = client->get_stack().get_credential();
@@ -167,7 +167,7 @@ Json convert_token(const Claims& claims, const control::TokenSummary& token) {
           {"revoked", token.is_revoked()}};
 }
 
-Result<void> run_list(CommandContext& context) {
+Result<void> run_token_list(CommandContext& context) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::check_feature_level,
@@ -253,9 +253,9 @@ Result<void> run_rotate(CommandContext& context, const RotateOptions& options) {
   return {};
 }
 
-void add_create_command(CommandLine& command_line) {
+void add_token_create_command(CommandLine& command_line) {
   auto [command, options] = command_line.add_command(
-      "token create", "Print a token for a tenant, or for one volume", run_create);
+      "token create", "Print a token for a tenant, or for one volume", run_token_create);
   options.volume_option =
       command.add_option("NAME", options.volume_name, "Volume name; without it, give --tenant");
   options.ttl_option = add_duration_option(command, "--ttl", options.token.ttl,
@@ -280,8 +280,8 @@ void add_create_command(CommandLine& command_line) {
 
 void add_access_commands(CommandLine& command_line) {
   command_line.add_group("token", "Grant and revoke access to a tenant or a volume");
-  add_create_command(command_line);
-  command_line.add_command("token list", "List the tokens that have not expired", run_list);
+  add_token_create_command(command_line);
+  command_line.add_command("token list", "List the tokens that have not expired", run_token_list);
   auto [revoke_command, revoke_options] = command_line.add_command(
       "token revoke", "End a token, and those that were created with it", run_revoke);
   revoke_command

@@ -17,7 +17,7 @@ struct QuotaOptions {
   std::optional<std::uint64_t> quota_bytes;
 };
 
-struct DeleteOptions {
+struct TenantDeleteOptions {
   std::vector<std::string> tenant_names;
 };
 
@@ -26,7 +26,7 @@ std::string format_quota(const control::TenantSummary& tenant) {
                                   : std::string(kUnlimitedQuota);
 }
 
-Result<void> run_create(CommandContext& context, const QuotaOptions& options) {
+Result<void> run_tenant_create(CommandContext& context, const QuotaOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto tenant = client->call_root<control::TenantSummary>(
@@ -38,7 +38,7 @@ Result<void> run_create(CommandContext& context, const QuotaOptions& options) {
   return {};
 }
 
-Result<void> run_update(CommandContext& context, const QuotaOptions& options) {
+Result<void> run_tenant_update(CommandContext& context, const QuotaOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto tenant = client->call_root<control::TenantSummary>(
@@ -50,7 +50,7 @@ Result<void> run_update(CommandContext& context, const QuotaOptions& options) {
   return {};
 }
 
-Result<void> run_list(CommandContext& context) {
+Result<void> run_tenant_list(CommandContext& context) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   const auto tenants =
@@ -71,7 +71,7 @@ Result<void> run_list(CommandContext& context) {
   return {};
 }
 
-Result<void> run_delete(CommandContext& context, const DeleteOptions& options) {
+Result<void> run_tenant_delete(CommandContext& context, const TenantDeleteOptions& options) {
   return delete_each(context, options.tenant_names,
                      {"tenant", "name", validate_tenant_name, &RootClient::delete_tenant});
 }
@@ -100,13 +100,14 @@ CLI::App& add_quota_command(CommandLine& command_line, const std::string& path,
 
 void add_tenant_commands(CommandLine& command_line) {
   command_line.add_group("tenant", "Give each customer its own names and a quota");
-  add_quota_command(command_line, "tenant create", "Create a tenant", run_create)
+  add_quota_command(command_line, "tenant create", "Create a tenant", run_tenant_create)
       .footer("`ramvol token create --tenant NAME` then gives its runners access.");
-  add_quota_command(command_line, "tenant update", "Change a tenant's quota", run_update)
+  add_quota_command(command_line, "tenant update", "Change a tenant's quota", run_tenant_update)
       .footer("A tenant above its new quota keeps its volumes. Its next creation evicts caches.");
-  command_line.add_command("tenant list", "List the tenants with their use", run_list);
+  command_line.add_command("tenant list", "List the tenants with their use", run_tenant_list);
   auto [delete_command, delete_options] = command_line.add_command(
-      "tenant delete", "Delete tenants that have no volumes, and end their tokens", run_delete);
+      "tenant delete", "Delete tenants that have no volumes, and end their tokens",
+      run_tenant_delete);
   delete_command.add_option("NAME", delete_options.tenant_names, "Tenant names")->required();
 }
 

@@ -7,7 +7,7 @@
 namespace ramvol {
 namespace {
 
-struct LogPage {
+struct AccessLogPage {
   std::uint32_t checksum = 0;  // Of the rest of the page.
   PageId previous_page_id{};
   std::uint32_t byte_count = 0;
@@ -18,10 +18,10 @@ struct LogPage {
   }
 };
 
-static_assert(Record<LogPage> && sizeof(LogPage) == kPageSize);
+static_assert(Record<AccessLogPage> && sizeof(AccessLogPage) == kPageSize);
 
-const LogPage& get_log_page(const Segment& segment, PageId page_id) {
-  return *reinterpret_cast<const LogPage*>(segment.get_page(page_id).data());
+const AccessLogPage& get_log_page(const Segment& segment, PageId page_id) {
+  return *reinterpret_cast<const AccessLogPage*>(segment.get_page(page_id).data());
 }
 
 }  // namespace
@@ -52,7 +52,7 @@ Result<std::string> AccessLog::load_bytes() {
   std::ranges::reverse(page_ids_);
   std::string bytes;
   for (const PageId page_id : page_ids_) {
-    const LogPage& page = get_log_page(segment, page_id);
+    const AccessLogPage& page = get_log_page(segment, page_id);
     bytes += std::string_view(page.data.data(), page.data.size()).substr(0, page.byte_count);
   }
   return bytes;
@@ -60,7 +60,7 @@ Result<std::string> AccessLog::load_bytes() {
 
 bool AccessLog::store_bytes(std::string_view bytes, std::size_t kept_page_count) {
   Segment& segment = allocator_.get_segment();
-  const std::size_t new_page_count = divide_rounding_up(bytes.size(), sizeof(LogPage::data));
+  const std::size_t new_page_count = divide_rounding_up(bytes.size(), sizeof(AccessLogPage::data));
   if (kept_page_count + new_page_count > kMaxPageCount ||
       new_page_count > allocator_.get_available_count() ||
       segment.get_header().slot_count > kAccessLogSlotIndex) {
@@ -70,7 +70,7 @@ bool AccessLog::store_bytes(std::string_view bytes, std::size_t kept_page_count)
     allocator_.remove_reference(page_ids_.back());
   }
   while (!bytes.empty()) {
-    LogPage page{.previous_page_id = page_ids_.empty() ? kNoPage : page_ids_.back()};
+    AccessLogPage page{.previous_page_id = page_ids_.empty() ? kNoPage : page_ids_.back()};
     page.byte_count = static_cast<std::uint32_t>(bytes.copy(page.data.data(), page.data.size()));
     page.checksum = page.compute_checksum();
     bytes.remove_prefix(page.byte_count);

@@ -4,7 +4,7 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::uint64_t kVolumeBytes = 16 * kMiB;
+constexpr std::uint64_t kCopiedVolumeBytes = 16 * kMiB;
 constexpr double kCopyBytesPerSecond = 0.4e6;  // The copy takes over 40 s.
 constexpr double kFullBytesPerSecond = 1e9;
 
@@ -16,9 +16,9 @@ class CopyLog : public testing::Test, protected GroupScenario {
                        .segment_bytes = 256 * kMiB,
                        .tuning = {.max_retained_pages = 8},
                        .feature_level = feature_level},
-                      {.size_bytes = kVolumeBytes}) {
+                      {.size_bytes = kCopiedVolumeBytes}) {
     node_c.stop_daemon();
-    for (std::uint64_t offset = 0; offset < kVolumeBytes; offset += kMiB) {
+    for (std::uint64_t offset = 0; offset < kCopiedVolumeBytes; offset += kMiB) {
       EXPECT_OK(writer.write_bytes(offset, std::string(kMiB, 'x')));
     }
     set_copy_rate(kCopyBytesPerSecond);

@@ -9,12 +9,12 @@
 namespace ramvol::sim {
 namespace {
 
-constexpr std::uint64_t kVolumeBytes = 1 * kMiB;
-constexpr std::uint64_t kLargeFileBytes = kVolumeBytes * 5 / 8;  // Two of them do not fit.
+constexpr std::uint64_t kSessionVolumeBytes = 1 * kMiB;
+constexpr std::uint64_t kLargeFileBytes = kSessionVolumeBytes * 5 / 8;  // Two of them do not fit.
 constexpr Duration kPromptTime = 20ms;  // The simulated round trip is below 1 ms.
 // The leader expires leases and sessions at its heartbeats.
 constexpr Duration kExpiryDelay = 2 * kReaderPollDuration;
-const Caller kCaller;
+const ramvol::Caller kCaller;
 
 // A file system in a client's process, with blocking calls. Each returns an errno value on failure.
 class SimulatedMount final : private Poller {
@@ -114,7 +114,7 @@ class ReaderSessions : public testing::Test, protected GroupScenario {
  protected:
   explicit ReaderSessions(std::uint32_t feature_level = kMaxFeatureLevel)
       : GroupScenario({.node_count = 6, .feature_level = feature_level},
-                      {.size_bytes = kVolumeBytes}) {}
+                      {.size_bytes = kSessionVolumeBytes}) {}
 
   SimulatedMount mount_reader(const ClientOptions& options = {}) {
     return SimulatedMount(cluster.add_client(options)
@@ -239,7 +239,7 @@ TEST_F(ReaderSessions, EndASessionThatPollsButPassesNoUnlink) {
 }
 
 TEST_F(ReaderSessions, LetATokenKeepOnlyHalfOfTheVolume) {
-  const InodeId small_id = output.create_file("small", kVolumeBytes / 8).value().inode_id;
+  const InodeId small_id = output.create_file("small", kSessionVolumeBytes / 8).value().inode_id;
   SimulatedMount reader = mount_reader(get_token_options());
   for (const char* name : {"small", "old"}) {
     reader.look_up_file(name);
@@ -247,7 +247,7 @@ TEST_F(ReaderSessions, LetATokenKeepOnlyHalfOfTheVolume) {
   }
 
   const InodeId new_id = output.create_file("new", kLargeFileBytes).value().inode_id;
-  EXPECT_EQ(output.allocate_file(new_id, kVolumeBytes * 13 / 16).error(), ENOSPC);
+  EXPECT_EQ(output.allocate_file(new_id, kSessionVolumeBytes * 13 / 16).error(), ENOSPC);
 
   EXPECT_FALSE(reader.has_file(old_id));
   EXPECT_TRUE(reader.has_file(small_id));

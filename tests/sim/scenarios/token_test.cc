@@ -9,8 +9,6 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr ErrorCode kDenied = ErrorCode::kPermissionDenied;
-
 struct TokenScenario : TenantScenario {
   using TenantScenario::TenantScenario;
 
@@ -81,13 +79,15 @@ TEST_F(Tokens, UseOnlyTheVolumesAndTheAccessOfTheirKeys) {
   ASSERT_OK(writer.release_attachment());
 
   EXPECT_EQ(attach_as(reader, volume_id, false).value().read_bytes(0, 2).value(), "xx");
-  EXPECT_ERROR(attach_as(reader, volume_id, /*is_writer=*/true), kDenied);
-  EXPECT_ERROR(attach_as(red, other_id, /*is_writer=*/false), kDenied);  // Without any key.
+  EXPECT_ERROR(attach_as(reader, volume_id, /*is_writer=*/true), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(attach_as(red, other_id, /*is_writer=*/false),
+               ErrorCode::kPermissionDenied);  // Without any key.
   read_route.volume_id = other_id;
   reader.client->store_volume_key(read_route);
-  EXPECT_ERROR(attach_as(reader, other_id, /*is_writer=*/false), kDenied);
+  EXPECT_ERROR(attach_as(reader, other_id, /*is_writer=*/false), ErrorCode::kPermissionDenied);
   for (const Caller& other_holder : {reader, blue}) {
-    EXPECT_ERROR(attach_as(restart_holder(other_holder, write_route), volume_id, true), kDenied);
+    EXPECT_ERROR(attach_as(restart_holder(other_holder, write_route), volume_id, true),
+                 ErrorCode::kPermissionDenied);
   }
 }
 
@@ -119,18 +119,20 @@ TEST_F(Tokens, CreateOnlyTokensWithFewerRightsAndNoLaterExpiry) {
   EXPECT_EQ(create({.volume_id = volume_id, .is_read_only = true}).value().expiry_time,
             claims.expiry_time);
   EXPECT_OK(create({.read_patterns = {"main", "pr-1*"}, .write_patterns = {"pr-1/*"}}));
-  EXPECT_ERROR(create({.read_patterns = {"*"}}), kDenied);
-  EXPECT_ERROR(create({.write_patterns = {"main"}}), kDenied);
-  EXPECT_ERROR(create({.write_patterns = {"p*-"}}), kDenied);
-  EXPECT_ERROR(create({.volume_id = volume_id}), kDenied);
+  EXPECT_ERROR(create({.read_patterns = {"*"}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(create({.write_patterns = {"main"}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(create({.write_patterns = {"p*-"}}), ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(create({.volume_id = volume_id}), ErrorCode::kPermissionDenied);
   EXPECT_ERROR(create({.volume_id = create_named_volume("other"), .is_read_only = true}),
                ErrorCode::kNotFound);
   EXPECT_ERROR(create_tenant("blue").call_root(&RootClient::create_token,
                                                CreateTokenOptions{.volume_id = volume_id}),
                ErrorCode::kNotFound);
   EXPECT_EQ(runner.call_root(&RootClient::list_tokens).value().size(), 5);
-  EXPECT_ERROR(runner.call_root(&RootClient::revoke_token, red.get_token_id()), kDenied);
-  EXPECT_ERROR(runner.call_root(&RootClient::rotate_secret, Key{std::byte{1}}, false), kDenied);
+  EXPECT_ERROR(runner.call_root(&RootClient::revoke_token, red.get_token_id()),
+               ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(runner.call_root(&RootClient::rotate_secret, Key{std::byte{1}}, false),
+               ErrorCode::kPermissionDenied);
 }
 
 TEST_F(Tokens, EndAtTheirExpiry) {
