@@ -5,6 +5,7 @@ the code of its time; [docs](../docs) describe the current product.
 
 ## Files
 
+- [Evicting caches](design/eviction.md)
 - [Pipelining system calls without undo](design/file-system.md)
 - [One copy of each file on the writer](design/one-copy.md)
 - [Storing the first page of a write, in place of a probe](design/page-stores.md)
@@ -37,6 +38,8 @@ the code of its time; [docs](../docs) describe the current product.
 ## The time of a job
 
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)
+- [Fairness between tenants](design/tenant-fairness.md)
+- [Tenants in the root](design/tenants.md)
 - [The writer's four modes](design/writer-modes.md)
 - [Write-back mounts](design/write-back.md)
 - [The writer's buffer and cache](design/async-buffer.md)
