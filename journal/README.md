@@ -196,6 +196,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The write of a killed process stayed readable, and was never saved](bugs/killed-write-stayed-cached.md)
 - [Partly fixed: a killed write was saved in part](bugs/killed-write-was-torn.md)
 - [A killed writer never exited (partly open)](bugs/killed-writer-never-exited.md)
+- [A server that the command had killed failed the job](bugs/slow-exit-of-killed-server.md)
 - [An attach failed after 14 to 16 s](bugs/late-attach-error.md)
 - [A late lookup restored an old size, and an append overwrote data](bugs/late-lookup-restored-old-size.md)
 - [Timeouts came late after faults](bugs/late-timeouts.md)

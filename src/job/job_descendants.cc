@@ -15,6 +15,7 @@
 
 #include "base/file_descriptor.h"
 #include "os/process_stat.h"
+#include "os/thread_status.h"
 
 namespace ramvol {
 namespace {
@@ -92,6 +93,15 @@ void visit_descendants(const std::function<void(const Descendant&)>& visit) {
       visit({id, current_parent_id == own_id, process.get()});
     }
   }
+}
+
+std::map<pid_t, std::uint64_t> read_pending_signals() {
+  std::map<pid_t, std::uint64_t> masks;
+  visit_descendants([&](const Descendant& process) {
+    const std::string text = read_status_field(process.id, "ShdPnd:").value_or("0");
+    masks[process.id] = std::strtoull(text.c_str(), nullptr, /*base=*/16);
+  });
+  return masks;
 }
 
 // A process with a pending SIGSTOP cannot fork, so a pass that finds no new process is the last.

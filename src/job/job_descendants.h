@@ -4,7 +4,9 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <functional>
+#include <map>
 #include <vector>
 
 namespace ramvol {
@@ -24,6 +26,10 @@ struct Descendant {
 
 // Visits each descendant before its children. One that is started meanwhile may be missed.
 void visit_descendants(const std::function<void(const Descendant&)>& visit);
+
+// Returns the mask of the pending signals of each descendant, by the id that waitpid() gives it.
+// Bit 0 is signal 1. A fatal signal stays pending during the exit that it has caused.
+std::map<pid_t, std::uint64_t> read_pending_signals();
 
 // Sends SIGSTOP to each descendant that is not stopped, and appends its id to `stopped_ids`.
 // Returns false if this process may not signal one of them.

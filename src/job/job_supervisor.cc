@@ -128,11 +128,20 @@ class JobSupervisor {
       if (pid == command_pid_ && is_command_running()) {
         exit_time_ = read_boot_clock();
         send_job_message(socket_, {MessageType::kCommandExited, to_shell_exit_code(status)});
-      } else if (is_orphan_failure(status) && !std::exchange(has_reported_failure_, true)) {
+        pending_signal_masks_ = read_pending_signals();
+      } else if (!was_killed_before_exit(pid, status) && is_orphan_failure(status) &&
+                 !std::exchange(has_reported_failure_, true)) {
         send_job_message(socket_, {MessageType::kDescendantFailed, to_shell_exit_code(status)});
       }
     }
     return pid == 0;
+  }
+
+  // A process with much memory can take seconds to die of a signal that the command has sent.
+  bool was_killed_before_exit(pid_t pid, int wait_status) {
+    const auto entry = pending_signal_masks_.extract(pid);
+    return entry && WIFSIGNALED(wait_status) &&
+           ((entry.mapped() >> (WTERMSIG(wait_status) - 1)) & 1) != 0;
   }
 
   // A server that the command has sent SIGTERM can take its time, and conventionally exits with
@@ -219,7 +228,8 @@ class JobSupervisor {
   FileDescriptor lease_timer_;
   pid_t guard_pid_;
   pid_t command_pid_ = 0;
-  Time exit_time_ = kNever;  // Of the command.
+  Time exit_time_ = kNever;                              // Of the command.
+  std::map<pid_t, std::uint64_t> pending_signal_masks_;  // At the command's exit.
   std::set<pid_t> terminated_ids_;
   std::vector<pid_t> stopped_ids_;  // Parents precede their children.
   int stop_count_ = 0;

@@ -164,6 +164,20 @@ def test_server_that_the_command_terminates_may_finish_its_log(cluster):
         job.assert_complete()
 
 
+def test_server_may_die_late_of_a_signal_that_the_command_has_sent(cluster):
+    # The blocked signal stands for an exit that has gigabytes of memory to free.
+    script = f"""{sys.executable} -c '
+import signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print("data", flush=True)
+time.sleep(2)
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+' > $0/file & until test -s $0/file; do sleep 0.02; done; kill $!
+    """
+    for job in start_jobs(cluster, script):
+        job.assert_complete(b"data\n")
+
+
 def test_full_volume_after_the_command_prevents_seal_and_publication(cluster):
     script = "exec 3> $0/file; (sleep 1; dd if=/dev/zero bs=1M count=8 >&3; true) &"
     for job in start_jobs(cluster, script):
