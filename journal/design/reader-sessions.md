@@ -45,7 +45,27 @@ An [earlier attempt](../bugs/stale-mapping-on-reader.md) at `getcwd` was undone 
 
 ## Cost
 
-MEASUREMENTS
+Seconds for 1,000 calls in three alternating runs, on one shared machine with a load above its 32 CPUs, so only the last row is a clear difference.
+
+| Calls | 0.3.0 | Sessions |
+|---|---|---|
+| The reader opens and reads a file of 8 KiB | 0.76, 0.48, 1.00 | 0.23, 0.55, 0.57 |
+| The reader opens a directory for the first time | 0.28, 0.11, 0.23 | 0.11, 0.23, 0.48 |
+| The writer removes a directory that the reader has used | 0.36, 0.14, 0.34 | 0.73, 1.05, 0.98 |
+
+A first version checked every cached name of a parent after each move. 12,000 moves out of one directory, each of which now waits for the reader, then took over 120 s on an overloaded machine.
+The tree now keeps the last 8 removed subdirectories of each directory, and the same run takes 15 s, as on 0.3.0.
+
+## Found afterwards
+
+| Found by | Fault | Change |
+|---|---|---|
+| Seed 7203656 | At the switch to level 3, a lagging reader ended its old registration while its session had no lease, and kept stale pages | It ends the registration only after a poll that renews the lease |
+| Seed 7102645 | Each restart dropped a waiting list of holds, so the writer's call timed out although the group served | A new leader answers that query at once for 150 ms |
+| The history checker | A reader's `sendfile` succeeded just after the loss of the majority, and twice missed a write that was not yet acknowledged | fanotify had confirmed each such call for root. The documents promise acknowledged changes, so the checker now requires exactly that, and allows the call during the lease |
+
+In one of those two histories, the `sendfile` followed a `pread` on the same mount that had seen a later write, beside a writer whose calls were killed. The mount should order those two. That case is **not explained**:
+`test_sendfile_is_not_older_than_a_completed_read` does not reproduce it. `test_expiry_drops_the_pages_behind_a_waiting_fault` got `EFAULT` once on emulated Linux 6.1 on an overloaded host, which is not explained either.
 
 ## For leases
 

@@ -46,7 +46,9 @@ Result<SessionPollResult> ReaderSessionClient::handle_poll_reply(const SessionPo
   }
   if (result->table_id == poll.table_id && result->state == SessionPollResult::State::kLive) {
     polling_end_time_ = channel_->get_time() + 2 * kReaderPollDuration;
-    if (!poll.has_flag(SessionPoll::kHasMoreRegistrations)) {
+    // Until the session has a lease, only the earlier registration protects the cached pages.
+    if (!poll.has_flag(SessionPoll::kHasMoreRegistrations) &&
+        poll.has_flag(SessionPoll::kRenewsLease)) {
       legacy_client_->end_registration();
     }
   }

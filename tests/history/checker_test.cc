@@ -266,6 +266,25 @@ TEST_F(CheckerTest, RejectsSuccessWithoutQuorum) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
 }
 
+TEST_F(CheckerTest, AcceptsSendfileOfAReaderWithoutQuorumOnlyDuringItsLease) {
+  add_event(EventKind::kNoQuorum, 5, 20);
+  for (const Timestamp time : {6, 7}) {
+    add_read(time, time + 1, {{0, 3}});
+    clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
+    EXPECT_EQ(get_violated_rules().empty(), time == 6);
+  }
+}
+
+TEST_F(CheckerTest, ComparesSendfileOfAReaderOnlyWithAcknowledgedWrites) {
+  add_write("first", 10, 19, {{0, 10}, {1, 10}});
+  add_read(11, 12, {{0, 10}});
+  for (const Timestamp time : {13, 20}) {
+    add_read(time, time + 1, {{1, 3}});
+    clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
+    EXPECT_EQ(get_violated_rules().empty(), time == 13);
+  }
+}
+
 TEST_F(CheckerTest, AcceptsReadWithoutQuorumOnlyFromWriteBackMountBeforeItsLapse) {
   add_event(EventKind::kNoQuorum, 5, 20);
   add_record("first", OperationKind::kRead, 6, 7, {{0, 3}});

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import resource
@@ -15,9 +16,11 @@ import pytest
 
 from harness.files import MIB, WRITER_MODES, assert_errno, read_mapping, requires_root
 from harness.front_ends import mount_volume
-from harness.guest import EMULATION_FACTOR, requires_native_speed
+from harness.guest import EMULATION_FACTOR, requires_native_speed, scale_count
 from harness.processes import kill_processes, pause_processes, wait_for_exit
-from harness.waiting import FAILOVER_SECONDS, assert_duration_below, sleep_until, wait_until
+from harness.waiting import (
+    FAILOVER_SECONDS, assert_duration_below, repeat_in_background, sleep_until, wait_until
+)
 from test_file_page_cache import cache_file, copy_range, map_file, send_file
 from test_file_unlinked_inodes import fill_volume
 
@@ -199,6 +202,28 @@ def test_mapping_and_size_are_not_older_than_a_completed_read(writer, reader):
             assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) >= (size,)
             assert mapping[0] >= size
         future.result()
+
+
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_sendfile_is_not_older_than_a_completed_read(writer, reader):
+    """The writer waits for no reader, and its truncations make the reads of the last page short."""
+    counter = itertools.count(1)
+
+    def write_counter():
+        value = next(counter)
+        for offset in (4096, 0):
+            os.pwrite(output.fileno(), struct.pack("Q", value), offset)
+        output.truncate(4200 + value * 7919 % 3000)
+        if value % 8 == 0:
+            os.fsync(output.fileno())
+
+    with open(writer.path / "file", "wb", buffering=0) as output:
+        write_counter()
+        os.fsync(output.fileno())
+        with open(reader.path / "file", "rb") as file, repeat_in_background(write_counter, 0):
+            for _ in range(scale_count(2000)):
+                [value] = struct.unpack("Q", os.pread(file.fileno(), 8, 0))
+                assert struct.unpack_from("Q", send_file(file, 4096))[0] >= value
 
 
 def test_mapping_of_a_paused_mount_has_no_old_data(writer, reader):

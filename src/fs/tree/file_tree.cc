@@ -38,6 +38,19 @@ std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
               : get_record_size<UnlinkTimeRecord>(inode.directory ? sizeof(InodeId) : 0));
 }
 
+// Call it before Directory::subdirectory_version changes.
+void log_removed_subdirectory(Directory& directory, std::string_view name, std::uint64_t version) {
+  constexpr std::size_t kMaxLoggedCount = 8;
+  auto& log = directory.removed_subdirectories;
+  if (log.empty()) {
+    directory.removal_log_version = directory.subdirectory_version;
+  } else if (log.size() == kMaxLoggedCount) {
+    directory.removal_log_version = log.front().first;
+    log.erase(log.begin());
+  }
+  log.emplace_back(version, name);
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -338,6 +351,7 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, RecordOrig
   if (inode.directory) {
     inode.directory->last_parent_id = parent_id;
     --directory.subdirectory_count;
+    log_removed_subdirectory(directory, name, origin.version);
     directory.subdirectory_version = subdirectory_version_ = origin.version;
   }
   if (origin.unlinked_ids != nullptr) {

@@ -40,7 +40,11 @@ struct Directory {
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
   std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
-  InodeId last_parent_id = 0;              // Of an orphan, or 0 if it is not known.
+  // The version and name of the latest removals of subdirectories, oldest first. They include all
+  // after removal_log_version, so a reader need not check each name that its kernel has.
+  std::vector<std::pair<std::uint64_t, std::string>> removed_subdirectories;
+  std::uint64_t removal_log_version = UINT64_MAX;
+  InodeId last_parent_id = 0;  // Of an orphan, or 0 if it is not known.
 };
 
 struct Inode {

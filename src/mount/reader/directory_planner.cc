@@ -204,14 +204,14 @@ std::vector<std::string> DirectoryPlanner::take_stale_names(InodeId inode_id) {
   const Inode* directory = find_directory(inode_id);
   KernelView::Record& record = view_.records_.at(inode_id);
   auto stale_subdirectories = std::exchange(record.displaced_subdirectories, {});
-  absl::erase_if(record.subdirectories, [&](const auto& subdirectory) {
-    const bool is_stale =
-        directory == nullptr || !has_entry(*directory, subdirectory.first, subdirectory.second);
-    if (is_stale) {
-      stale_subdirectories.emplace_back(subdirectory);
+  for (const std::string& name : KernelView::list_stale_names(record, directory)) {
+    if (const auto child = record.subdirectories.extract(name)) {
+      stale_subdirectories.emplace_back(name, child.mapped());
     }
-    return is_stale;
-  });
+  }
+  if (directory != nullptr) {
+    record.checked_version = directory->directory->subdirectory_version;
+  }
   std::vector<std::string> names;
   for (const auto& [name, child_id] : stale_subdirectories) {
     if (view_.records_.contains(child_id)) {

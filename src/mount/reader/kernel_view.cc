@@ -357,6 +357,31 @@ bool KernelView::has_path(const FileTree& tree, const Inode& directory) {
   return true;
 }
 
+// `directory` is null if it has been removed. A name that was current at checked_version, or was
+// recorded later, is stale only if it has been removed since.
+std::vector<std::string> KernelView::list_stale_names(const Record& record,
+                                                      const Inode* directory) {
+  std::vector<std::string> names;
+  const auto check_name = [&](const std::string& name, InodeId child_id) {
+    if (directory == nullptr || !has_entry(*directory, name, child_id)) {
+      names.push_back(name);
+    }
+  };
+  if (directory == nullptr || record.checked_version == 0 ||
+      record.checked_version < directory->directory->removal_log_version) {
+    for (const auto& [name, child_id] : record.subdirectories) {
+      check_name(name, child_id);
+    }
+    return names;
+  }
+  for (const auto& [version, name] : directory->directory->removed_subdirectories) {
+    if (const auto child = record.subdirectories.find(name); child != record.subdirectories.end()) {
+      check_name(name, child->second);
+    }
+  }
+  return names;
+}
+
 bool KernelView::has_stale_subdirectories(const Inode& directory) {
   Record& record = records_.at(directory.get_id());
   const std::uint64_t version = directory.directory->subdirectory_version;
@@ -364,9 +389,7 @@ bool KernelView::has_stale_subdirectories(const Inode& directory) {
     return true;
   }
   if ((version == 0 || version != record.checked_version) &&
-      !std::ranges::all_of(record.subdirectories, [&](const auto& subdirectory) {
-        return has_entry(directory, subdirectory.first, subdirectory.second);
-      })) {
+      !list_stale_names(record, &directory).empty()) {
     return true;
   }
   record.checked_version = version;

@@ -172,6 +172,7 @@ class KernelView {
   [[nodiscard]] bool has_attributes(const InodeAttributes& actual) const;
   [[nodiscard]] bool has_location(const FileTree& tree, const Inode& directory) const;
   [[nodiscard]] bool has_path(const FileTree& tree, const Inode& directory);
+  static std::vector<std::string> list_stale_names(const Record& record, const Inode* directory);
   [[nodiscard]] bool has_stale_subdirectories(const Inode& directory);
   [[nodiscard]] InodeId find_replaced_tree(const FileTree& tree, InodeId inode_id) const;
   [[nodiscard]] bool has_stale_pages(const Inode& inode) const;

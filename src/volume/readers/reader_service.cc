@@ -7,6 +7,9 @@ namespace {
 
 // Below the silence after which a client's link reconnects.
 constexpr Duration kQueryTimeout = 750ms;
+// A new leader keeps no HoldQuery for this long. Otherwise a series of restarts, each of which
+// drops the query, would let the writer's call time out although the group serves.
+constexpr Duration kPromptAnswerDuration = 150ms;
 constexpr std::size_t kMaxPendingQueryCount = 4096;
 // A reader has two polls in flight, and can send a copy of each on its control connection.
 constexpr std::size_t kMaxPendingPollCount = 4;
@@ -25,7 +28,7 @@ bool ReaderService::check_leadership() {
     leadership_ = std::make_unique<Leadership>(Leadership{
         leader->get_leadership_id(),
         SessionTable(state.store.sessions.get_records(), state.store.get_applied_index(), now),
-        now + (get_volume_state().reader_expiry_time - state.get_group_time())});
+        now + (get_volume_state().reader_expiry_time - state.get_group_time()), now});
   }
   return leadership_ != nullptr;
 }
@@ -156,9 +159,10 @@ void ReaderService::handle_hold_query(const Requester& requester, Bytes trailer)
   } else if (query->is_urgent == 0) {
     send_holds(requester, *query, /*is_confirmed=*/false);
   } else {
-    leadership_->hold_queries.push_back({requester, *query,
-                                         context_.raft.get_running_time() + kQueryTimeout,
-                                         ++leadership_->hold_round});
+    const Duration now = context_.raft.get_running_time();
+    const bool may_wait = now >= leadership_->start_time + kPromptAnswerDuration;
+    leadership_->hold_queries.push_back(
+        {requester, *query, may_wait ? now + kQueryTimeout : now, ++leadership_->hold_round});
   }
 }
 

@@ -55,6 +55,7 @@ class ReaderService {
     std::uint64_t leadership_id = 0;
     SessionTable table;
     Duration legacy_reader_expiry_time{};
+    Duration start_time{};
     std::uint64_t table_id = 0;  // Is chosen at the first request.
     std::uint64_t hold_round = 0;
     LogIndex renewal_index = 0;  // Of the last kReaderRenewal that polls have caused.

@@ -177,6 +177,8 @@ void check_completion_order(const ClientHistory& client, Report& report) {
   }
 }
 
+constexpr Timestamp kReaderLeaseTime = kSecond * 7 / 4;
+
 void check_quorum_loss(const ClientHistory& client, const Event& event, Report& report) {
   auto record =
       std::ranges::upper_bound(client.records, event.start_time, {}, &Record::invoke_time);
@@ -186,7 +188,13 @@ void check_quorum_loss(const ClientHistory& client, const Event& event, Report& 
     const bool may_be_cached = client.has_read_lease() &&
                                (record->kind == OperationKind::kRead || record->is_deferred) &&
                                record->invoke_time < event.start_time + kFailoverTime;
-    if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached) {
+    // A reader's kernel answers a sendfile from its pages until the reader's lease ends.
+    const bool is_under_lease =
+        !client.is_writer() &&
+        static_cast<AccessMethod>(record->method) == AccessMethod::kSendfile &&
+        record->invoke_time < event.start_time + kReaderLeaseTime;
+    if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached &&
+        !is_under_lease) {
       report.add_violation("success_without_quorum", format_record(client, *record));
     }
   }

@@ -24,11 +24,8 @@ Change SharedPages::write_slot(std::size_t slot, Timestamp tag) {
   });
 }
 
-// Only a reader that root has mounted confirms a sendfile from cached pages.
 Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) {
-  const bool may_use_kept_file = method == AccessMethod::kMapping
-                                     ? options_.keeps_mapping
-                                     : method != AccessMethod::kSendfile || geteuid() == 0;
+  const bool may_use_kept_file = method != AccessMethod::kMapping || options_.keeps_mapping;
   std::uint64_t word = kZeroTag;
   if (is_file_kept_ && may_use_kept_file && ++read_count_ % 2 == 0) {
     if (method == AccessMethod::kMapping) {

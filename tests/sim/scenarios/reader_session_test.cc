@@ -306,6 +306,21 @@ TEST_F(ReaderSessions, AreNotRenewedByRestarts) {
   reader.get_client().resume_host();
 }
 
+TEST_F(ReaderSessions, FailNoChangeThatWaitsThroughFrequentRestarts) {
+  SimulatedMount reader = mount_reader();
+  reader.get_client().pause_host();
+  output.remove_file("old");
+  for (int restart_count = 1; restart_count <= 20; ++restart_count) {
+    cluster.get_scheduler().schedule_after(restart_count * 500ms,
+                                           [this] { node_a.crash_daemon(); });
+  }
+
+  cluster.get_scheduler().schedule_after(9500ms, [&] { reader.get_client().resume_host(); });
+
+  EXPECT_TRUE(output.create_file("new", kLargeFileBytes));
+  cluster.advance_time(1s);
+}
+
 TEST_F(ReaderSessions, HoldTheTtlWithoutRenewalsOfTheirOwn) {
   const VolumeId expiring_id = cluster.create_volume({.ttl = 1s}).value();
   SimulatedMount reader(cluster.attach_reader(expiring_id).value());
@@ -343,6 +358,7 @@ TEST_F(ReaderSessions, RegisterMoreInodesThanOnePollAndOneListHave) {
   EXPECT_EQ(count_holds(), kCount);
 
   node_a.crash_daemon();
+  cluster.advance_time(200ms);
   EXPECT_EQ(count_holds(), kCount);
 }
 
