@@ -266,6 +266,11 @@ def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_c
     assert data.count(0) == 0 and data == b"SS" + head[2:] + tail + b"end"
 
 
+def wait_for_fault(pid):
+    """Without the append guard the fault completes, and the exit waits for the inode's lock."""
+    wait_until_blocked_in(pid, PAGE_FAULT_WAIT + "|request_wait_answer|fuse_flush|rwsem")
+
+
 def test_direct_append_completes_beside_a_fault_on_its_first_page(cluster, writer):
     """The write ends by dropping that page, so its read must not wait for the write to end."""
 
@@ -283,7 +288,7 @@ def test_direct_append_completes_beside_a_fault_on_its_first_page(cluster, write
             wait_until_blocked_in(pids[0], "request_wait_answer")
             time.sleep(0.5)  # The request that waits for the daemons is then the write.
             pids.append(fork_call(store_byte))
-            wait_until_blocked_in(pids[1], PAGE_FAULT_WAIT + "|request_wait_answer")
+            wait_for_fault(pids[1])
         with assert_duration_below(10, "the append"):  # A timeout of 12 s would end a deadlock.
             assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
     assert read_saved_files(cluster, "log") == [b"S" + head[1:] + tail]
@@ -308,7 +313,7 @@ def test_extension_completes_beside_a_fault_on_the_page_of_a_truncated_append(
                 wait_until_blocked_in(pids[0], "request_wait_answer")
                 time.sleep(0.5)  # The request that waits for the daemons is then the extension.
                 pids.append(fork_call(lambda: memory[0]))
-                wait_until_blocked_in(pids[1], PAGE_FAULT_WAIT + "|request_wait_answer")
+                wait_for_fault(pids[1])
             with assert_duration_below(10, "the call"):  # A timeout of 12 s would end a deadlock.
                 assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
     assert read_saved_files(cluster, "log") == [b"x" * 100 + bytes(PAGE_SIZE - 100)]
