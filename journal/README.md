@@ -292,6 +292,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A `sync` during the start of a mount deadlocked both](bugs/sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bugs/syncfs-and-umount-save-nothing.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bugs/syncfs-skipped-stores.md)
+- [Four faults of tenants: a leaked name, a shared limit, and two ways to fill a quota](bugs/tenant-names-limits-and-quotas.md)
 - [The test of a brief cover raced with the kernel's mount lock](bugs/test-cover-races-with-lock.md)
 - [The anchor's tests parsed a partly written line](bugs/test-reads-partial-line.md)
 - [The recorder took a short listing for an empty directory](bugs/test-recorder-short-listing.md)

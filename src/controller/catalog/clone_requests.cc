@@ -82,9 +82,15 @@ void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<V
 
 void Controller::clone_volume(const RequestOrigin& origin,
                               const control::CreateVolumeRequest& request, Duration timeout) {
+  const TenantId tenant_id{request.label().tenant_id()};
   std::vector<VolumeId> source_ids = decode_volume_ids(request.source().layer_ids());
-  if (const Volume* parent = state_.find_volume_by_name(
-          {TenantId{request.label().tenant_id()}, request.source().parent_name()})) {
+  // The error of a timeout has the volume's name, which another tenant must not learn.
+  std::erase_if(source_ids, [&](VolumeId layer_id) {
+    const Volume* layer = state_.find_volume(layer_id);
+    return layer == nullptr || layer->get_tenant_id() != tenant_id;
+  });
+  if (const Volume* parent =
+          state_.find_volume_by_name({tenant_id, request.source().parent_name()})) {
     source_ids.push_back(parent->volume_id);
   }
   run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {

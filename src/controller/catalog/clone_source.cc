@@ -149,25 +149,18 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     mark_rare_branch("root.skip_version");
     skipped_key_bits |= 1U << index;
   }
-  control::Lineage lineage;
-  lineage.set_skipped_key_bits(skipped_key_bits);
-  if (!request.source().cache_keys().empty()) {
-    lineage.add_watched_keys(request.source().cache_keys(0));
-  }
-  set_clone_parameters(request, decode_record<VolumeParameters>(request.parameters()).size_bytes,
-                       lineage);
-  return lineage;
+  return make_empty_lineage(request, skipped_key_bits);
 }
 
 Resolution resolve_layers(ClusterState& state, control::CreateVolumeRequest& request) {
   const control::CloneSource& source = request.source();
   for (const VolumeId layer_id : decode_volume_ids(source.layer_ids())) {
-    const Volume* layer = find_active_source(state.find_volume(layer_id));
+    Volume* layer = state.find_volume(layer_id);
     if (layer != nullptr && layer->label.tenant_id() != request.label().tenant_id()) {
       return make_error(ErrorCode::kPermissionDenied,
                         "layer volume_id={} belongs to another tenant", layer_id);
     }
-    if (layer == nullptr || !layer->is_sealed) {
+    if (find_active_source(layer) == nullptr || !layer->is_sealed) {
       return make_error(ErrorCode::kNotFound, "no replica has reported layer {} as sealed",
                         get_layer_name(state, layer_id));
     }
@@ -209,6 +202,18 @@ Resolution resolve_clone_source(ClusterState& state, control::CreateVolumeReques
   }
   return request.source().layer_ids().empty() ? resolve_keys(state, request, timing)
                                               : resolve_layers(state, request);
+}
+
+control::Lineage make_empty_lineage(control::CreateVolumeRequest& request,
+                                    std::uint32_t skipped_key_bits) {
+  control::Lineage lineage;
+  lineage.set_skipped_key_bits(skipped_key_bits);
+  if (!request.source().cache_keys().empty()) {
+    lineage.add_watched_keys(request.source().cache_keys(0));
+  }
+  set_clone_parameters(request, decode_record<VolumeParameters>(request.parameters()).size_bytes,
+                       lineage);
+  return lineage;
 }
 
 void describe_restoration(ClusterState& state, const control::CloneSource& source,

@@ -25,6 +25,10 @@ Result<std::optional<control::Lineage>> resolve_clone_source(ClusterState& state
                                                              control::CreateVolumeRequest& request,
                                                              const CloneTiming& timing);
 
+// Sets the parameters of `request` for a cache's clone without layers, and returns its lineage.
+control::Lineage make_empty_lineage(control::CreateVolumeRequest& request,
+                                    std::uint32_t skipped_key_bits);
+
 // Adds the restored key and the warnings to the route of `volume`, which `source` has created.
 void describe_restoration(ClusterState& state, const control::CloneSource& source,
                           const Volume& volume, Time now, control::Route& route);

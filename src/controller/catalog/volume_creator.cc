@@ -239,6 +239,13 @@ bool VolumeCreator::start_plan(Creation& creation) {
                          voter->get_name());
   } else {
     refusal = place_volume(creation, **lineage);
+    // No plan evicts the new clone's own layers. If only those are in the way, every job with that
+    // key would fail, so this one evicts them and starts empty.
+    if (!refusal && refusal.error().code == ErrorCode::kNoSpace &&
+        (*lineage)->has_restored_key_index()) {
+      refusal = place_volume(creation,
+                             make_empty_lineage(waiter.request, (*lineage)->skipped_key_bits()));
+    }
     if (refusal) {
       return false;
     }

@@ -90,12 +90,48 @@ TEST_F(Quota, EvictsNothingForARequestThatCannotFit) {
   EXPECT_EQ(read_layer(job, 0), "contents");
 }
 
-TEST_F(Quota, NeverEvictsTheVersionThatIsBeingCloned) {
+TEST_F(Quota, EvictsEveryOtherKeyBeforeTheVersionThatIsBeingCloned) {
+  publish_as(red, {"key"});
+  publish_as(red, {"later"});
+  ASSERT_OK(create_as(red, {"named", {3 * kMiB / 2}}));
+
+  EXPECT_EQ(read_as(red, "key"), "contents");
+  EXPECT_THAT(red.list_keys(), ElementsAre("key"));
+}
+
+// Otherwise every later job with that key would fail.
+TEST_F(Quota, StartsAJobEmptyIfItsCloneFitsOnlyWithoutItsVersion) {
   publish_as(red, {"key"});
   ASSERT_OK(create_as(red, {"named", {5 * kMiB / 2}}));
 
+  const Result<CacheClone> clone = restore_as(red, {"key"});
+
+  ASSERT_OK(clone);
+  EXPECT_EQ(clone->restored_key, std::nullopt);
+  EXPECT_THAT(clone->route.layers, IsEmpty());
+  EXPECT_THAT(red.list_keys(), IsEmpty());
+  ASSERT_OK(fill_and_seal(clone->route.volume_id, "new text", 64 * kKiB));
+  ASSERT_OK(red.call_root(&RootClient::publish_cache, "key", clone->route.volume_id, Duration(1h)));
+  EXPECT_EQ(read_as(red, "key"), "new text");
+}
+
+TEST_F(Quota, KeepsAVersionWhoseEvictionWouldNotMakeRoomForItsClone) {
+  publish_as(red, {"key"});
+  ASSERT_OK(create_as(red, {"named", {7 * kMiB / 2}}));
+
   EXPECT_ERROR(restore_as(red, {"key"}), ErrorCode::kNoSpace);
   EXPECT_THAT(red.list_keys(), ElementsAre("key"));
+}
+
+TEST_F(Quota, KeepsAVersionThatARunningJobUsesInsteadOfStartingAnotherJobEmpty) {
+  publish_as(red, {"key"});
+  ASSERT_OK(create_as(red, {"named", {kMiB}}));
+  const Attachment job =
+      cluster.attach_writer(restore_as(red, {"key"}).value().route.volume_id).value();
+
+  EXPECT_ERROR(restore_as(red, {"key"}), ErrorCode::kNoSpace);
+  EXPECT_THAT(red.list_keys(), ElementsAre("key"));
+  EXPECT_EQ(read_layer(job, 0), "contents");
 }
 
 TEST_F(Quota, FreesTheLayersOfAnEvictedKey) {

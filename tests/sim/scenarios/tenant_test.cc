@@ -72,6 +72,33 @@ TEST_F(Tenants, LearnNoNameOfAnotherTenant) {
   EXPECT_OK(red.call_root(&RootClient::find_volume, "secret"));
 }
 
+// Volume ids are consecutive, so a tenant can guess those of another.
+TEST_F(Tenants, LearnNoNameFromTheIdOfADeletedVolumeAsALayer) {
+  const VolumeId volume_id = create_as(red, {"secret", {kMiB}}).value().volume_id;
+  ASSERT_OK(red.call_root(&RootClient::delete_volume, "secret"));
+
+  const auto copy =
+      create_as(blue, {.name = "copy", .parameters = {kMiB}, .layer_ids = {volume_id}});
+
+  ASSERT_FALSE(copy);
+  EXPECT_THAT(copy.error().message, Not(HasSubstr("secret")));
+}
+
+TEST_F(Tenants, LearnNoNameFromTheIdOfAnUnavailableVolumeAsALayer) {
+  const VolumeId volume_id = create_as(red, {"secret", {kMiB}}).value().volume_id;
+  // The root then gets no report of whether the volume is sealed.
+  filter_control_messages([](auto&, auto&, const control::Envelope& envelope) {
+    return envelope.has_command() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+
+  const auto copy =
+      create_as(blue, {.name = "copy", .parameters = {kMiB}, .layer_ids = {volume_id}});
+
+  network.set_frame_filter(nullptr);
+  ASSERT_FALSE(copy);
+  EXPECT_THAT(copy.error().message, Not(HasSubstr("secret")));
+}
+
 TEST_F(Tenants, CannotSeeOrChangeTheCluster) {
   EXPECT_ERROR(red.call_root(&RootClient::get_status), kDenied);
   EXPECT_ERROR(red.call_root(&RootClient::list_nodes), kDenied);
