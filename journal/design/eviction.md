@@ -28,7 +28,7 @@ tenant may also evict from one that will still have more.
 - **Concurrent requests evicted beyond their quota.** The quota is taken only at placement, so each of 20 waiting creations fitted it, and each evicted for itself. Claims now
   count against the quota. This was found by reading the traces of random runs, not by a test.
 - **After `recover-root`, a replaced version stayed for good,** because only an operator deletes a sealed volume of an earlier epoch. It counted against the quota and had no key to evict. Such volumes
-  are now evicted first, once the inventory is complete. That is as safe as the operator's deletion, which waits for the same condition: the rule exists for clones on nodes that have not reported.
+  are now evicted first, once the inventory is complete. That is as safe as the operator's deletion, which waits for the same condition: the rule exists for clones on nodes that have not reported. That was wrong for the deleted parent of a named clone, which [is no longer evicted](../bugs/replaced-tests-of-0.4.0.md#eviction-after-a-recovery).
 - **A root failover right after a publication evicted three keys instead of one,** once in a system test on a loaded machine. Only the old leader's memory knew that the version was about to shrink, so the new
   leader counted its full size. The wait now follows from the stored record.
 - **`status` ranked a nearly empty key first,** once under load. Its version had just been published, and still reserved the size of its clone. Until it shrinks, a version is now ranked by its reported pages.

@@ -43,8 +43,16 @@ bool EvictionPlan::add_next_key(TenantId tenant_id) {
   return false;
 }
 
-// These are the conditions under which collect_garbage() frees a volume once its key is gone. After
-// a recovery of the root, an unreported clone may need it until the inventory is complete.
+// After a recovery of the root, an unreported clone may need a volume. A complete inventory rests
+// on a node count that can lack the latest nodes, so that risk is taken only for a version of a
+// cache.
+bool EvictionPlan::may_have_unreported_clone(const Volume& volume) const {
+  return state_.is_from_earlier_epoch(volume.volume_id) &&
+         !(state_.has_complete_inventory() &&
+           (volume.lineage.is_published() || volume.lineage.is_deleted_on_request()));
+}
+
+// These are the conditions under which collect_garbage() frees a volume once its key is gone.
 bool EvictionPlan::can_free_volume(const Volume& volume) const {
   const VolumeId volume_id = volume.volume_id;
   const auto freed_clones = freed_clone_counts_.find(volume_id);
@@ -54,8 +62,7 @@ bool EvictionPlan::can_free_volume(const Volume& volume) const {
          state_.get_clone_ids(volume_id).size() == freed_clone_count &&
          (state_.get_caches().find_key(volume_id) == nullptr ||
           released_ids_.contains(volume_id)) &&
-         (state_.has_complete_inventory() || !state_.is_from_earlier_epoch(volume_id)) &&
-         !absl::c_linear_search(pinned_ids_, volume_id);
+         !may_have_unreported_clone(volume) && !absl::c_linear_search(pinned_ids_, volume_id);
 }
 
 void EvictionPlan::free_volume_and_layers(VolumeId volume_id) {

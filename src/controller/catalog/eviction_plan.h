@@ -48,6 +48,7 @@ class EvictionPlan {
   };
 
   [[nodiscard]] bool is_on_required_node(VolumeId volume_id) const;
+  [[nodiscard]] bool may_have_unreported_clone(const Volume& volume) const;
   [[nodiscard]] bool can_free_volume(const Volume& volume) const;
   void free_volume_and_layers(VolumeId volume_id);
 

@@ -1,0 +1,109 @@
+// After `cluster recover-root`, no eviction frees the parent of a clone whose nodes are silent.
+#include "control/limits.h"
+#include "sim/scenarios/clone_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+// Node 0 to 4 are the root voters. With 18 nodes, most grantors survive them and three more.
+class UnreportedClone : public testing::Test, protected CloneScenario {
+ protected:
+  UnreportedClone() : CloneScenario({.node_count = 18}) {}
+
+  // Repeats `create` until its volume has no replica on a root voter or on the parent's nodes.
+  VolumeId place_apart(const std::function<VolumeId()>& create) {
+    while (true) {
+      const VolumeId volume_id = create();
+      if (std::ranges::none_of(get_voters(volume_id), [&](const SimulatedNode* node) {
+            return node->get_status(get_root_id()) || node->get_status(parent_id) != std::nullopt;
+          })) {
+        return volume_id;
+      }
+      EXPECT_OK(call_root(&RootClient::delete_volume_by_id, volume_id));
+      cluster.advance_time(100ms);
+    }
+  }
+
+  void create_clone_of_deleted_parent() {
+    parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
+    clone_id = place_apart([&] { return clone_volume("parent", "clone").value().volume_id; });
+    ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+    cluster.advance_time(2s);
+  }
+
+  // `returning_nodes` are stopped, and start before the recovery.
+  void check_parent_outlasts_eviction(const std::vector<SimulatedNode*>& returning_nodes) {
+    const std::vector<SimulatedNode*> clone_nodes = get_voters(clone_id);
+    std::ranges::for_each(get_voters(get_root_id()), &SimulatedNode::replace_anchor);
+    std::ranges::for_each(clone_nodes, &SimulatedNode::stop_daemon);
+    std::ranges::for_each(returning_nodes, &SimulatedNode::start_daemon);
+    const auto epoch = call_root(&RootClient::recover_root);
+    ASSERT_OK(epoch);
+    root_epoch = *epoch;
+    cluster.advance_time(5s);
+
+    // The job's clone fits the quota only without the parent.
+    ASSERT_OK(call_root(&RootClient::update_tenant, std::string(kDefaultTenantName),
+                        std::optional(kMiB)));
+    EXPECT_ERROR(
+        call_root(&RootClient::clone_cache,
+                  CloneCacheOptions{.keys = {"key"}, .default_size_bytes = kMiB, .ttl = 15s}),
+        ErrorCode::kNoSpace);
+    cluster.advance_time(2s);
+    std::ranges::for_each(clone_nodes, &SimulatedNode::start_daemon);
+    cluster.advance_time(5s);
+
+    EXPECT_EQ(get_volume("clone").state(), control::VOLUME_HEALTHY);
+  }
+
+  VolumeId parent_id{};
+  VolumeId clone_id{};
+};
+
+TEST_F(UnreportedClone, KeepsItsParentFromEviction) {
+  create_clone_of_deleted_parent();
+  check_parent_outlasts_eviction({});
+}
+
+// The previous root has not counted the removed nodes, which have not learned of their removal.
+TEST_F(UnreportedClone, KeepsItsParentAlthoughRemovedNodesReturn) {
+  create_clone_of_deleted_parent();
+  const std::vector removed_nodes{&cluster.add_node(), &cluster.add_node(), &cluster.add_node()};
+  cluster.advance_time(5s);
+  std::ranges::for_each(removed_nodes, &SimulatedNode::stop_daemon);
+  cluster.advance_time(5s);
+  for (const SimulatedNode* node : removed_nodes) {
+    ASSERT_OK(call_root(&RootClient::remove_node, node->get_name()));
+  }
+  cluster.advance_time(5s);
+
+  check_parent_outlasts_eviction(removed_nodes);
+}
+
+// The other nodes get the new node count only with the answer to their next heartbeat.
+TEST_F(UnreportedClone, KeepsItsParentAlthoughItsNodesHadJustJoined) {
+  parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
+  const std::vector new_nodes{&cluster.add_node(), &cluster.add_node(), &cluster.add_node()};
+  filter_control_messages(
+      [=](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
+        return envelope.command().has_view() && std::ranges::count(new_nodes, &destination) == 0
+                   ? FrameAction::kDrop
+                   : FrameAction::kDeliver;
+      });
+  cluster.advance_time(300ms);
+  while (true) {
+    clone_id = clone_volume("parent", "clone").value().volume_id;
+    if (std::ranges::is_permutation(get_voters(clone_id), new_nodes)) {
+      break;
+    }
+    ASSERT_OK(call_root(&RootClient::delete_volume_by_id, clone_id));
+    cluster.advance_time(100ms);
+  }
+  ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+  network.set_frame_filter({});
+
+  check_parent_outlasts_eviction({});
+}
+
+}  // namespace
+}  // namespace ramvol::sim
