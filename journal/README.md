@@ -114,6 +114,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Leads about the connectors and `run`](bugs/leads-of-the-connectors.md)
 - [Leads of the mount](bugs/leads-of-the-mount.md)
 - [A second reader's verdicts on replaced tests](bugs/replaced-tests.md)
+- [The tests that 0.4.0 replaced, and an eviction that lost a clone](bugs/replaced-tests-of-0.4.0.md)
 - [Why three simulator bounds exceed 10 s](design/bounds-on-full-links.md)
 - [What became of the caveats of release 0.2.0](bugs/caveats-of-0.2.0.md)
 - [Scenarios as commands](design/scenarios.md)

@@ -214,8 +214,8 @@ def test_mapping_equals_the_volume_after_a_killed_write_under_a_lease(cluster, w
                 assert set(mapping[:]) == set((reader.path / "file").read_bytes())
 
 
-@pytest.mark.skipif(KERNEL_VERSION < [7, 3], reason="that kernel keeps only the dirty page")
-def test_killed_write_over_a_dirty_page_is_not_torn(cluster, writer, reader):
+def test_killed_write_over_a_dirty_page_leaves_one_view(cluster, writer, reader):
+    """Before Linux 7.3, the file keeps the part of the write that is in the dirty page."""
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.write(b"A" * SIZE)
         with mmap.mmap(file.fileno(), 1) as mapping:
@@ -223,7 +223,9 @@ def test_killed_write_over_a_dirty_page_is_not_torn(cluster, writer, reader):
             with kill_write(cluster, writer, file, b"K" * SIZE, 0):
                 mapping[:] = b"S"
                 os.fsync(file.fileno())
-    assert len(set((reader.path / "file").read_bytes()[1:])) == 1
+    [view] = {(mount.path / "file").read_bytes() for mount in (writer, reader)}
+    counts = (0, SIZE) if KERNEL_VERSION >= [7, 3] else (0, mmap.PAGESIZE, SIZE)
+    assert view in [b"S" + (b"K" * count).ljust(SIZE, b"A")[1:] for count in counts]
 
 
 def test_killed_write_that_extends_a_mapped_file_leaves_one_view(cluster, writer, reader):

@@ -1,6 +1,7 @@
 """The programs of releases before 0.3.0 are refused, and the data that they stored still opens."""
 
 import os
+import time
 
 import pytest
 
@@ -107,3 +108,19 @@ def test_old_client_and_node_are_refused(start_cluster, version):
     log_path = cluster.directory / "node-3.log"
     wait_until(lambda: "of 0.3.0 or later" in log_path.read_text(), "the node said why")
     assert len(cluster.list_nodes()) == 3
+
+
+@pytest.mark.long_fault
+def test_drain_fails_if_an_anchor_that_cannot_join_replaces_its_node(start_cluster, version):
+    cluster = start_cluster(3)
+    cluster.create_volume("v")
+    name = next(node["name"] for node in cluster.list_nodes() if not node["root_leader"])
+    drain, _ = cluster.spawn("node", "drain", name)
+    wait_until(lambda: cluster.get_node(name)["state"] == "draining", "the drain had begun")
+    time.sleep(1)
+
+    cluster.kill_anchors(name)
+    program = get_released_program(version, "ramvol")
+    cluster.spawn("cluster", "start-node", name, "--dir", cluster.directory, program=program)
+
+    assert drain.wait(60) == 8

@@ -27,12 +27,15 @@ void CacheModel::record_publication(VolumeId volume_id) {
   version.publication.completion = allocate_event_index();
   Key& key = keys_.at(version.key);
   key.changes.push_back(version.publication);
-  key.first_publication = std::min(key.first_publication, version.publication.completion);
+  if (version.publication.invocation > last_eviction_) {
+    key.first_publication = std::min(key.first_publication, version.publication.completion);
+  }
 }
 
 void CacheModel::record_eviction() {
+  last_eviction_ = allocate_event_index();
   for (auto& [name, key] : keys_) {
-    key.may_be_absent = true;
+    key.first_publication = kPending;
   }
 }
 

@@ -21,7 +21,7 @@ class CacheModel {
                       bool may_expire);
   void record_publication(VolumeId volume_id);
 
-  // Any key that a job has tried to publish may be absent from now on.
+  // Any key may be absent from now on, until a later publication of it has succeeded.
   void record_eviction();
 
   // Call the first before the request, and the second with its result once it has succeeded.
@@ -53,13 +53,14 @@ class CacheModel {
   struct Key {
     std::vector<Interval> changes;  // The publications and deletions that have succeeded.
     std::map<EventIndex, EventIndex> deletion_completions;  // By invocation. Or kPending.
-    EventIndex first_publication = kPending;
+    EventIndex first_publication = kPending;  // The first that has begun after the last eviction.
     bool may_be_absent = false;
   };
 
   std::map<VolumeId, Version> versions_;
   std::map<std::string, Key> keys_;
   EventIndex last_event_index_ = 0;
+  EventIndex last_eviction_ = 0;
 };
 
 }  // namespace ramvol::sim
