@@ -28,10 +28,10 @@ The verdicts come from reading, except where a run is named.
 
 ## As strict
 
-- `tests/sim/fleet` and the simulator's bounds on time lost no line. The planted bugs follow their code; they were not run for this review.
+- `tests/sim/fleet` and the simulator's bounds on time lost no line. The planted bugs follow their code; all but one were not run for this review.
 - The cache workload accepts two more errors of a publication, each only with its cause: a deletion during the job, or a skipped first key. It also requires the first of them.
 - `test_monitor`'s log test still fails on any line but an attach's. A line for each request would give 160, and the bound is 80.
-- `NeverEvictsTheVersionThatIsBeingCloned`, new in 0.4.0, changed with its rule: that version now goes last, if the job cannot start otherwise.
+- `NeverEvictsTheVersionThatIsBeingCloned`, new in 0.4.0, changed with its rule: that version now goes last, if the job cannot start otherwise. Its planted bug still named the old test; the successor was seen to catch it.
 - The other removed expected failures are now plain tests, some in other files. `Fencing` and `ReaderLease` run at both feature levels.
 - These changed their input for a new rule, and kept their assertions: the memory test of `test_limits.py`, the directory moves, `CommitRules`' unlogged lapse, `MinimalBudget`, `LateTimeout`, `CongestionLimitTest`, `RootRebuild`'s silent voter,
   the tests of unlinked files on a full volume, `test_run_cleanup.py`, and `publish_key` in `test_tenants.py`.
