@@ -46,7 +46,16 @@ No attachment lapsed any more, but nearly all errors had been timeouts of reads.
 | A leader stepped down 2 s after the cap | It waited 1.5 s for its quorum. More had been rejected, since a call's timeout counted 8 s from the leader's last answer | 3 s on both sides, and 6.5 s after the last progress. At first that applied to any leader that counted as lossy. One whose input is cut does, and was replaced only after 5.4 s. So the leader's own 3 s need saturation, and without a quorum it stops its warning |
 | A write of 1 MiB on a link of 64 KiB/s timed out | The whole frame was in TCP, so no backlog moved. After that fix, a late probe caused a handover, which discarded the transfer | Late output that TCP sends without retransmitting is progress, and prevents a handover |
 
-The figures of the final design follow.
+| `cap-upgrade` | Before | After |
+|---|---|---|
+| 100 nodes, seeds 1 to 6 | 6 fail, with 304 errors, one lapse and one election | None fails |
+| 40 nodes, the 60 new seeds 201 to 260 | Not run | No error, lapse or rebuild, and at least 83% of the link used. **4 fail, with 5 elections by timeout** |
+
+**R7 is still missed by those elections.** In each one that was traced, the first second of the cap dropped everything that a leader sent to both followers, on both connections, and so its warning too.
+A longer election timeout would miss R3. Extending it after any late heartbeat was not built, since busy CPUs cause those all the time.
+
+With 50 real nodes in five network namespaces, one run each of a sudden cap and of an upgrade beside a cap had no election and no expiry. That upgrade had restarted only 42 nodes after 70 s, and in another run it had not
+ended after 90 s. The cause was not examined; the upgrade waits for groups whose follower is outside the log. Random seeds 10,000 to 12,999 pass.
 
 ## One deadline
 
