@@ -48,7 +48,7 @@ No attachment lapsed any more, but nearly all errors had been timeouts of reads.
 
 | `cap-upgrade` | Before | After |
 |---|---|---|
-| 100 nodes, seeds 1 to 6 | 6 fail, with 304 errors, one lapse and one election | None fails |
+| 100 nodes, seeds 1 to 6 | 6 fail, with 303 errors, of which one is a lapse, and one election | None fails |
 | 40 nodes, the 60 new seeds 201 to 260 | Not run | No error, lapse or rebuild, and at least 83% of the link used. **4 fail, with 5 elections by timeout** |
 
 **R7 is still missed by those elections.** In each one that was traced, the first second of the cap dropped everything that a leader sent to both followers, on both connections, and so its warning too.
@@ -70,6 +70,9 @@ move at a leader's answer. One test at 9.5 s remains. A pure rule, "fail 8 s aft
 
 A write whose attachment has ended is not deferred at all. The higher threshold was landed first, and undone: an error on a capped link ends a job, while a late call that makes progress does not. [The cause of those seeds](../bugs/false-saturation.md) is fixed instead. What remains are real queues: in seeds 169 and 2922, budgets of under 64 KiB and a series of faults gave a write 3.1 and 3.2 s of progress, which no threshold separates from a capped link. In 169 the only follower catches up at the full rate for 5 s, and the write then completes.
 Both are in `late_seeds.txt`. The checker would need its own measure of progress to accept them.
+
+Seed 203 shows a remaining fault of the rule. Its leader answered for 8 s without reporting a queue, so by our reading the progress was that of other volumes on the client's connection. It should count only while the channel's own payloads wait there.
+Late calls may be more frequent than in 0.3.0, which had about one in 12,000 seeds: 3,000 new seeds had none, but each of three builds had one or two among the 400 of `seeds.txt`.
 
 ## One rule of progress
 
