@@ -16,7 +16,7 @@ from harness.waiting import wait_until
 READER_SOURCE = """
 import fcntl, mmap, os, sys, termios
 file = open(sys.argv[1], "rb")
-mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
 print(os.getpid(), mapping[:3], flush=True)
 sys.stdin.readline()
 print("size", fcntl.ioctl(file, termios.FIONREAD, bytes(4))[0], flush=True)
