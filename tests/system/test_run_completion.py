@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from harness.files import requires_root
+from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes, pause_processes
 from harness.waiting import wait_until
 
@@ -122,6 +123,13 @@ def test_idle_server_costs_neither_the_output_nor_the_writer_timeout(cluster, se
     for job in start_jobs(cluster, f"echo data > $0/file; ({server}) &"):
         job.assert_complete(b"data\n")
         assert "waiting up to" not in job.log_path.read_text()
+
+
+@mark_known_issue("a sleeping descendant without a writable file is taken for an idle server")
+def test_descendant_that_sleeps_between_two_files_prevents_the_seal(cluster):
+    job = Job(cluster, "seal", "(echo first > $0/a; sleep 10; echo second > $0/b) &")
+    if job.process.wait(60) == 0:
+        job.assert_complete()
 
 
 @pytest.mark.long_fault
