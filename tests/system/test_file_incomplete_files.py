@@ -2,13 +2,15 @@
 
 import contextlib
 import errno
+import mmap
 import os
 import shutil
 
 import pytest
 
-from harness.files import MIB, assert_errno
+from harness.files import MIB, assert_errno, read_mapping
 from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
 from harness.programs import EXIT_CODES
 
@@ -111,3 +113,23 @@ def test_occupied_pages_keep_their_data_and_no_hole_is_filled(cluster, writer):
             file.truncate(2 * PAGE_SIZE)
         assert (successor.path / "file").read_bytes() == expected_data
         assert successor.stop() == 0
+
+
+@mark_known_issue("a reader keeps the cached holes of a file that becomes incomplete")
+def test_mapping_on_a_reader_has_no_zeros_in_place_of_dropped_stores(writer, reader):
+    path = writer.path / "file"
+    with open(path, "wb") as output:
+        output.truncate(2 * MIB)
+        os.fsync(output.fileno())
+    with (
+        open(reader.path / "file", "rb") as file,
+        mmap.mmap(file.fileno(), PAGE_SIZE, access=mmap.ACCESS_COPY, offset=MIB) as mapping,
+    ):
+        assert read_mapping(mapping) == bytes(PAGE_SIZE)
+        with map_without_descriptor(path, 2 * MIB) as memory:
+            memory[:] = b"s" * 2 * MIB
+        assert writer.stop() == EXIT_CODES["no_space"]
+        with assert_errno(errno.EIO):
+            os.pread(file.fileno(), PAGE_SIZE, MIB)
+        with assert_errno(errno.EFAULT):
+            read_mapping(mapping)
