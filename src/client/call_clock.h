@@ -41,12 +41,17 @@ class CallClock {
     was_queue_moving_ = false;
     ++target_count_;
   }
-  void record_leader_answer(Duration now, bool is_queue_moving) {
+  // A queue counts as moving for seconds after its last transfer. That time is progress only once
+  // a further transfer has followed, which `has_recent_transfer` shows.
+  void record_leader_answer(Duration now, bool is_queue_moving, bool has_recent_transfer = true) {
     leader_answer_time_ = now;
     if (std::exchange(was_queue_moving_, is_queue_moving) && is_queue_moving &&
         now - progress_time_ < kMaxAnswerInterval) {
-      queue_time_ += now - progress_time_;
+      unconfirmed_time_ += now - progress_time_;
+    } else {
+      unconfirmed_time_ = {};
     }
+    queue_time_ += has_recent_transfer ? std::exchange(unconfirmed_time_, {}) : Duration::zero();
     progress_time_ = is_queue_moving ? now : progress_time_;
   }
 
@@ -91,6 +96,7 @@ class CallClock {
   Duration timeout_;
   Duration queue_time_{};  // The total between consecutive answers that found the queue moving.
   Duration progress_time_ = -timeout_;  // Of the latest such answer.
+  Duration unconfirmed_time_{};         // Not yet in queue_time_.
   bool was_queue_moving_ = false;       // At the latest answer of the current target.
   std::uint64_t target_count_ = 0;      // The calls of record_new_target().
   Duration verdict_time_{};

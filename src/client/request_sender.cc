@@ -51,9 +51,9 @@ void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
                          .type = RequestType::kProbe}});
 }
 
-bool RequestSender::is_queue_moving() const {
+bool RequestSender::is_queue_moving(Duration max_age) const {
   return std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
-    return dispatcher_.get_links().is_backlog_moving(member.incarnation);
+    return dispatcher_.get_links().is_backlog_moving(member.incarnation, max_age);
   });
 }
 

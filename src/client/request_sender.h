@@ -23,7 +23,7 @@ class RequestSender {
                   Duration write_wait_time = {}) const;
 
   // Returns whether payloads wait on the link to any member, and are moving.
-  [[nodiscard]] bool is_queue_moving() const;
+  [[nodiscard]] bool is_queue_moving(Duration max_age = Duration::max()) const;
 
   // Schedules Channel::send_calls().
   void request_send() const { dispatcher_.activate_channel(channel_id_); }

@@ -118,8 +118,10 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
 void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
+    const bool is_congested = response.has_flag(ClientResponse::kIsCongested);
     clock_.record_leader_answer(
-        now, response.has_flag(ClientResponse::kIsCongested) || sender_.is_queue_moving());
+        now, is_congested || sender_.is_queue_moving(),
+        is_congested || sender_.is_queue_moving(client_tuning::kMaxProbeInterval));
   }
 }
 

@@ -414,7 +414,7 @@ bool FlowController::has_queued_frames(ConnectionId connection_id) const {
   return peer != nullptr && !peer->frames.empty();
 }
 
-bool FlowController::is_backlog_moving(ConnectionId connection_id) const {
+bool FlowController::is_backlog_moving(ConnectionId connection_id, Duration max_age) const {
   const Peer* peer = find_peer(connection_id);
   if (peer == nullptr ||
       (std::max(peer->backlog_class, peer->received_status.backlog_class) == TrafficClass::kNone &&
@@ -425,7 +425,7 @@ bool FlowController::is_backlog_moving(ConnectionId connection_id) const {
   const bool awaits_turn = peer->output.awaits_grant() || peer->input.awaits_grant();
   const Time transfer_time =
       awaits_turn ? std::max(peer->transfer_time, remote_transfer_time_) : peer->transfer_time;
-  return runtime_.get_time() - transfer_time < tuning_.max_turn_interval;
+  return runtime_.get_time() - transfer_time < std::min(max_age, tuning_.max_turn_interval);
 }
 
 FlowController::State FlowController::get_state(ConnectionId connection_id) const {

@@ -76,8 +76,10 @@ class FlowController {
     std::uint64_t in_flight_bytes = 0;  // Of the payloads that are sent, and not acknowledged.
   };
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
-  // Returns whether payloads wait in either direction, and their queue has recently moved.
-  [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id) const;
+  // Returns whether payloads wait in either direction, and their queue has moved within
+  // max_turn_interval and within `max_age`.
+  [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id,
+                                       Duration max_age = Duration::max()) const;
   // Returns whether the other end has last reported is_saturated().
   [[nodiscard]] bool is_peer_saturated(ConnectionId connection_id) const;
   // Returns whether a ping has waited longer than the queue of a full link explains.

@@ -96,12 +96,12 @@ bool LinkTable::is_transferring(Incarnation node) const {
   return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
 }
 
-bool LinkTable::is_backlog_moving(Incarnation node) const {
+bool LinkTable::is_backlog_moving(Incarnation node, Duration max_age) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open &&
          ((link->awaiting_scan_count > 1 &&
            link->transfer_scan_count == link_tuning::kMaxSilentScans) ||
-          link->is_output_moving || flow_.is_backlog_moving(link->connection_id));
+          link->is_output_moving || flow_.is_backlog_moving(link->connection_id, max_age));
 }
 
 bool LinkTable::is_gone(Incarnation node) const {

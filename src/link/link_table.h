@@ -70,7 +70,7 @@ class LinkTable final : public ConnectionHandler {
   [[nodiscard]] bool is_transferring(Incarnation node) const;
 
   // Returns whether payloads wait in either direction, for credit or on the way, and are moving.
-  [[nodiscard]] bool is_backlog_moving(Incarnation node) const;
+  [[nodiscard]] bool is_backlog_moving(Incarnation node, Duration max_age = Duration::max()) const;
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
 

@@ -3,14 +3,7 @@
 import pytest
 
 from harness.known_issues import mark_known_issue, run_disabled_test
-from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_command
-
-
-@pytest.mark.long_fault
-@mark_known_issue("after several faults, an operation can take longer than 10 s")
-def test_seeds_with_late_operations():
-    seed_path = REPOSITORY_DIRECTORY / "tests" / "sim" / "late_seeds.txt"
-    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed-file", seed_path)
+from harness.programs import BUILD_DIRECTORY, run_command
 
 
 @mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages")

@@ -51,6 +51,18 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByTheSilenceOfTheLeader) {
   EXPECT_TRUE(clock.check_timeout(call, 9500ms));
 }
 
+TEST(LateTimeoutOfSaturatedClient, IsNotCausedByASingleTransfer) {
+  CallClock clock(8s);
+  clock.record_first_call(0s);
+  Call call{.request = {.type = RequestType::kWrite}, .time = clock.get_time(0s)};
+  clock.record_leader_answer(6s, /*is_queue_moving=*/true);
+  for (const Duration time : {7s, 8s, 9s}) {
+    clock.record_leader_answer(time, /*is_queue_moving=*/true, /*has_recent_transfer=*/false);
+  }
+
+  EXPECT_TRUE(clock.check_timeout(call, 9500ms));
+}
+
 TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
   for (const int target_count : {5, 6}) {
     CallClock clock(8s);
