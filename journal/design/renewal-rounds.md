@@ -72,7 +72,7 @@ A write whose attachment has ended is not deferred at all. The higher threshold 
 The checker did not know of progress. It now counts the bound of a write from the first complete transmission, which it sees on the network. That is weaker by one case: it accepts 10 s more
 for a write that an outage kept from being sent. The bound of reads is unchanged. Moving such seeds to a list of expected failures was tried first, and undone.
 
-Seed 203 was a fault of the rule. A queue counts as moving for 4 s after its last transfer, so one transfer gave a write over 1.5 s of progress. That time now counts only once a further transfer follows.
+Seed 203 was a fault of the rule. A queue counts as moving for 4 s after its last transfer, so one transfer gave a write over 1.5 s of progress. That time now counts only once a further transfer follows, or while the client's own link is saturated: without that exception, writes failed in 1 of 10 seeds of `CappedLink.*/2`. The fleet figures above precede this change.
 Before these two changes, late calls may have been more frequent than in 0.3.0, which had about one in 12,000 seeds: 3,000 new seeds had none, but each of three builds had one or two among the 400 of `seeds.txt`.
 
 ## One rule of progress

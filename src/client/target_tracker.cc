@@ -119,9 +119,11 @@ void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
     const bool is_congested = response.has_flag(ClientResponse::kIsCongested);
-    clock_.record_leader_answer(
-        now, is_congested || sender_.is_queue_moving(),
-        is_congested || sender_.is_queue_moving(client_tuning::kMaxProbeInterval));
+    const bool is_moving = is_congested || sender_.is_queue_moving();
+    // On a full link of its own, a client's transfers are seconds apart.
+    const bool has_recent_transfer = is_congested || dispatcher_.get_flow().is_saturated() ||
+                                     sender_.is_queue_moving(client_tuning::kMaxProbeInterval);
+    clock_.record_leader_answer(now, is_moving, has_recent_transfer);
   }
 }
 
