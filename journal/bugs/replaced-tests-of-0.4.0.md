@@ -8,7 +8,7 @@ The verdicts come from reading, except where a run is named.
 | Test | What was lost | State |
 |---|---|---|
 | The history checker, for a reader's `sendfile` | It is compared only with acknowledged writes, and may succeed for 1.75 s without a majority. 0.3.0 required a linearizable answer: as root always, and otherwise after a new `open`. The removal of fanotify explains that for a descriptor that stays open, and the changelog says so. But the exception also covers a `sendfile` after a new `open`, and no expected failure shows the older answer | Open. A record must say whether its descriptor was new |
-| Seeds 169 and 2922 | Both moved from `seeds.txt` to `late_seeds.txt`, and a write takes 9.6 and 13.6 s in them. A write now [waits while its queue moves](../design/renewal-rounds.md), and the checker's bound does not know of progress. The bound is unchanged, and 11 seeds moved the other way. But a run ends at its first violation, so the rest of these two is unchecked | Open. The checker needs its own measure of progress |
+| The simulator's bound on a write | Seeds 169 and 2922 took 9.6 and 13.6 s, because a write now [waits while its queue moves](../design/renewal-rounds.md). They pass since the bound counts from the write's first complete transmission. That excused any delay before it, of any length, whether or not a payload moved | Tightened: at most twice the bound. Still open: a write that an outage keeps from being sent may take that long, although P4 allows 10 s |
 | `LinkFairness`, new in 0.4.0 | The small tenant's minimum fell from 2/5 of the bytes to 1/8 when the test got a real uplink and downlink. With 16 volumes, turns by volume alone give 1/16 | Open. The link is [divided for each connection](../design/tenant-fairness.md), as the docs say |
 | `test_end_of_file_is_not_reported_without_a_majority` | It now sleeps for a lease first. Without fanotify, the end of a file for `sendfile` and asynchronous reads depends on that lease, and so on clocks, also for root | By design, but no test shows an asynchronous read that is current without the lease |
 | `test_killed_write_over_a_dirty_page_is_not_torn` | The expected failure became a skip before Linux 7.3, so nothing checked those kernels | Tightened: it runs on each, all views must agree, and only the dirty page may keep a part |
@@ -28,7 +28,7 @@ The verdicts come from reading, except where a run is named.
 
 ## As strict
 
-- `tests/sim/fleet` and the simulator's bounds on time lost no line. The planted bugs follow their code; all but one were not run for this review.
+- `tests/sim/fleet` and the simulator's other bounds on time lost no line. The planted bugs follow their code; all but one were not run for this review.
 - The cache workload accepts two more errors of a publication, each only with its cause: a deletion during the job, or a skipped first key. It also requires the first of them.
 - `test_monitor`'s log test still fails on any line but an attach's. A line for each request would give 160, and the bound is 80.
 - `NeverEvictsTheVersionThatIsBeingCloned`, new in 0.4.0, changed with its rule: that version now goes last, if the job cannot start otherwise. Its planted bug still named the old test; the successor was seen to catch it.

@@ -124,8 +124,11 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   volume_io_->write_async(
       std::move(batch), [recorder = recorder_, &write, callback = std::move(callback),
                          start_time = recorder.host.get_scheduler().get_time()](auto result) {
-        recorder->check_completion("write", std::max({start_time, recorder->last_verdict_time,
-                                                      recorder->find_transmission_time()}));
+        // However late its first transmission is, that at most doubles the bound of a write.
+        const SimulatedTime turn_time = std::max(start_time, recorder->last_verdict_time);
+        recorder->check_completion(
+            "write", std::clamp<SimulatedTime>(recorder->find_transmission_time(), turn_time,
+                                               turn_time + recorder->max_operation_duration));
         recorder->complete_write(write, result);
         callback(std::move(result));
       });
