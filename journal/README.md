@@ -130,6 +130,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
 
 - [A verification stalled the other volumes of its nodes](bugs/verification-stalled-other-volumes.md)
+- [A reader kept the cached zeros of a file that became incomplete](bugs/reader-kept-zeros-of-incomplete-file.md)
 - [An NBD export accepted any export name](bugs/nbd-accepted-any-export-name.md)
 - [The monitor depends on private interfaces of cpp-httplib](bugs/monitor-uses-private-http-interfaces.md)
 - [An anchor could be left without a working daemon](bugs/anchor-loses-daemon.md)

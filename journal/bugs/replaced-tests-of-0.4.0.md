@@ -15,7 +15,7 @@ The verdicts come from reading, except where a run is named.
 | The cache model | One eviction excused the absence of every key for the rest of the run | Tightened: a key must be present again after its next publication. An eviction still excuses all keys until then |
 | `test_drain_fails_if_an_anchor_that_cannot_join_replaces_its_node` | Deleted with the tests of 0.1.0, but a refused anchor is its subject | Restored, for 0.1.0 and 0.2.0 |
 | `RestoresNoVersionWhoseSuccessorHasOnlySilentNodes` | It no longer expects a warning for the job. The recovery now deletes the key, and only the root's log says so | By design |
-| `test_old_mounts_read_a_volume_until_its_first_extended_attribute` | Its subject is gone, but format version 3 has the same need: no test shows that a mount of 0.3.0 refuses a volume with an incomplete file | Open |
+| `test_old_mounts_read_a_volume_until_its_first_extended_attribute` | Its subject is gone, but format version 3 has the same need: no test shows that a mount of 0.3.0 refuses a volume with an incomplete file | Added: `test_released_file_format.py` |
 
 ## The subject is gone
 

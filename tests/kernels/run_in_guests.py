@@ -23,7 +23,8 @@ from kernel_image import (
 
 # tests/system/harness/guest.py reads the parameters ramvol.*.
 KERNEL_COMMAND_LINE = "console=ttyS0 panic=-1 mitigations=off ramvol.guest"
-# Any failed FUSE_WRITE to a mapped page causes the excepted warning (journal/design/kernel-guests.md).
+# Any failed FUSE_WRITE to a mapped page causes the excepted warning. See
+# journal/design/kernel-guests.md.
 KERNEL_FAILURE_PATTERN = (
     r"\] (BUG: |Oops|WARNING: (?!.*__folio_mark_dirty).*\+0x|kernel BUG|Kernel panic).*"
 )

@@ -10,7 +10,6 @@ import pytest
 
 from harness.files import MIB, assert_errno, read_mapping
 from harness.front_ends import mount_volume
-from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
 from harness.programs import EXIT_CODES
 
@@ -115,7 +114,6 @@ def test_occupied_pages_keep_their_data_and_no_hole_is_filled(cluster, writer):
         assert successor.stop() == 0
 
 
-@mark_known_issue("a reader keeps the cached holes of a file that becomes incomplete")
 def test_mapping_on_a_reader_has_no_zeros_in_place_of_dropped_stores(writer, reader):
     path = writer.path / "file"
     with open(path, "wb") as output:

@@ -168,9 +168,14 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
   const bool is_file = inode != nullptr && inode->is_regular_file();
   const bool has_operations = !transaction.operations.empty();
+  const bool was_incomplete = is_file && inode->attributes.is_incomplete();
   apply_transaction(transaction);
-  if (is_file && (has_operations || transaction.removed_inherited_page_count > 0 ||
-                  get_tree().get_inode(transaction.inode_id).attributes.size != old_size)) {
+  // A file that becomes incomplete has no operation, but its holes stop reading as zeros.
+  const auto has_changed_contents = [&](const InodeAttributes& attributes) {
+    return has_operations || transaction.removed_inherited_page_count > 0 ||
+           attributes.size != old_size || attributes.is_incomplete() != was_incomplete;
+  };
+  if (is_file && has_changed_contents(get_tree().get_inode(transaction.inode_id).attributes)) {
     barrier_.add_change(last_sequence_, transaction.inode_id, has_operations,
                         transaction.is_deferred);
   }
