@@ -412,7 +412,8 @@ void RootClient::create_tenant(const std::string& name, std::optional<std::uint6
 // A retried change by name could change a later tenant with that name.
 void RootClient::update_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
                                Callback<control::TenantSummary> callback) {
-  find_tenant(name, [=, this, start_time = implementation_->runtime.get_time()](
+  find_tenant(name, [=, this, callback = std::move(callback),
+                     start_time = implementation_->runtime.get_time()](
                         const Result<control::TenantSummary>& tenant) {
     control::Request request;
     request.mutable_update_tenant()->set_tenant_id(tenant ? tenant->tenant_id() : 0);
@@ -425,7 +426,8 @@ void RootClient::update_tenant(const std::string& name, std::optional<std::uint6
 }
 
 void RootClient::delete_tenant(const std::string& name, Callback<void> callback) {
-  find_tenant(name, [=, this, start_time = implementation_->runtime.get_time()](
+  find_tenant(name, [=, this, callback = std::move(callback),
+                     start_time = implementation_->runtime.get_time()](
                         const Result<control::TenantSummary>& tenant) {
     control::Request request;
     request.set_delete_tenant_id(tenant ? tenant->tenant_id() : 0);
