@@ -26,6 +26,8 @@ inline constexpr std::uint32_t kReaderSessionFeatureLevel = 3;
 inline constexpr std::uint32_t kTenantFeatureLevel = 3;
 // The root's lease on its names, and the fence with which a recovery ends it.
 inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
+// Private volumes, and the outputs of jobs.
+inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
 inline constexpr std::uint32_t kMaxFeatureLevel = 3;
 
 }  // namespace ramvol

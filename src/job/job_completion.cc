@@ -26,9 +26,9 @@ void JobCompletion::record_command_exit(int exit_code) {
 
 void JobCompletion::record_late_writers() {
   for (Output& output : outputs_) {
-    output.has_had_late_writer |=
-        output.mount->has_writable_files() ||
-        output.activity->get_last_change_time() - exit_time_ > kDescendantGracePeriod;
+    const DirectoryActivity activity = output.mount->get_activity();
+    output.has_had_late_writer |= activity.has_writable_files ||
+                                  activity.last_change_time - exit_time_ > kDescendantGracePeriod;
   }
 }
 
@@ -37,7 +37,7 @@ void JobCompletion::record_orphan_failure(int exit_code) { orphan_exit_code_ = e
 void JobCompletion::record_interruption(const std::string& cause, Time change_time) {
   for (Output& output : outputs_) {
     if (!output.interruption_cause &&
-        (is_written(output) || output.activity->get_last_change_time() >= change_time)) {
+        (is_written(output) || output.mount->get_activity().last_change_time >= change_time)) {
       output.interruption_cause = cause;
     }
   }
@@ -58,7 +58,7 @@ bool JobCompletion::has_writer() const {
 
 bool JobCompletion::has_changed_since(Time time) const {
   return std::ranges::any_of(outputs_, [time](const Output& output) {
-    return output.activity->get_last_change_time() >= time;
+    return output.mount->get_activity().last_change_time >= time;
   });
 }
 
@@ -68,11 +68,11 @@ bool JobCompletion::is_written(const Output& output) const {
   if (!has_descendants_ && !output.is_to_be_sealed) {
     return false;
   }
-  const Time change_time = output.activity->get_last_change_time();
-  return output.mount->has_writable_files() ||
+  const DirectoryActivity activity = output.mount->get_activity();
+  const Time change_time = activity.last_change_time;
+  return activity.has_writable_files ||
          (read_boot_clock() - change_time < kWriterQuietPeriod &&
-          ((has_descendants_ && change_time > exit_time_) ||
-           output.activity->may_last_writer_exist()));
+          ((has_descendants_ && change_time > exit_time_) || activity.may_last_writer_exist));
 }
 
 std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output& output) const {
@@ -85,7 +85,8 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
   if (output.interruption_cause) {
     return output.interruption_cause;
   }
-  if (output.activity->get_last_refusal_time() > exit_time_) {
+  const DirectoryActivity activity = output.mount->get_activity();
+  if (activity.last_refusal_time > exit_time_) {
     return "a change after the command's exit failed with ENOSPC";
   }
   if (output.has_had_late_writer && orphan_exit_code_) {
@@ -94,7 +95,7 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
         *orphan_exit_code_);
   }
   if (output.is_to_be_sealed &&
-      (output.mount->has_writable_files() || output.activity->get_last_change_time() > end_time_)) {
+      (activity.has_writable_files || activity.last_change_time > end_time_)) {
     return kOutsideWriterCause;
   }
   return std::nullopt;

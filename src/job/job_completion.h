@@ -6,16 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "job/mount_activity.h"
-#include "mount/mount.h"
+#include "job/job_directory.h"
 
 namespace ramvol {
 
 // A writable mount whose contents outlive the job.
 struct JobOutput {
   std::string directory;
-  const Mount* mount = nullptr;
-  const MountActivity* activity = nullptr;
+  const JobDirectory* mount = nullptr;
   bool is_to_be_sealed = false;  // Also true for a cache that may be published.
 };
 
@@ -25,7 +23,7 @@ class JobCompletion {
   // file.
   static constexpr Duration kWriterQuietPeriod = 2s;
 
-  // The mount and its activity must outlive the last call of any method.
+  // The mount must outlive the last call of any method.
   void add_output(JobOutput output) { outputs_.push_back({std::move(output)}); }
 
   void record_cancellation(int signal_number);

@@ -185,17 +185,19 @@ Result<void> MountedVolumes::attach_and_mount(Volume volume,
   result = directory_guard_.check_directory(request.options.directory).and_then([&] {
     return request.open_directory();
   });
-  if (request.is_job) {
-    request.options.request_observer = added.activity = std::make_shared<MountActivity>(
-        [this](pid_t thread_id) { mount_table_watcher_.check_path_walk(thread_id); });
-  }
+  request.options.is_private = !request.is_read_only && added.route.parameters.is_private();
   const auto error_handler = [cache = added.cache](const Error& error) {
     report_error(cache ? cache->name_key_in_error(error) : error);
   };
-  added.mount = std::make_unique<Mount>(stack_->get_loop(), *affinity_, added.attachment,
-                                        request.options, error_handler);
+  JobDirectoryContext context{
+      {get_loop(), *affinity_, request.options, added.attachment, error_handler}};
+  if (request.is_job) {
+    context.path_walk_handler =
+        std::bind_front(&MountTableWatcher::check_path_walk, &mount_table_watcher_);
+  }
+  added.mount = create_job_directory(std::move(context));
   RAMVOL_RETURN_IF_ERROR(result);
-  result = added.mount->start();
+  result = added.mount->prepare();
   is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
   RAMVOL_RETURN_IF_ERROR(result);
   return directory_guard_.confirm_mount(request.options.directory, request.is_job)
@@ -224,7 +226,7 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
       return result.map_error(std::bind_front(&JobCache::name_key_in_error, cache));
     }
     if (volumes_.size() > volume_count) {
-      std::ignore = volumes_.back().mount->stop();
+      std::ignore = volumes_.back().mount->discard();
       std::ignore = release_volume(volumes_.back());
       volumes_.pop_back();
     }
@@ -301,7 +303,7 @@ std::vector<CacheResult> MountedVolumes::list_caches() const {
 }
 
 const MountRequest* MountedVolumes::find_unmounted_request() const {
-  const auto volume = std::ranges::find_if(volumes_, &Mount::is_unmounted, &Volume::mount);
+  const auto volume = std::ranges::find_if(volumes_, &JobDirectory::is_unmounted, &Volume::mount);
   return volume == volumes_.end() ? nullptr : &volume->request;
 }
 
@@ -315,7 +317,7 @@ const MountRequest* MountedVolumes::find_detached_request() const {
 Result<void> MountedVolumes::check_operations() const {
   Result<void> result;
   for (const Volume& volume : volumes_) {
-    if (const std::optional<Error>& error = volume.mount->get_last_error()) {
+    if (const std::optional<Error> error = volume.mount->get_last_error()) {
       result = combine_results(result, volume.describe_result(tl::unexpected(*error)));
     }
   }
@@ -361,14 +363,16 @@ std::vector<JobOutput> MountedVolumes::list_outputs() const {
   for (const Volume& volume : volumes_) {
     if (volume.is_output()) {
       outputs.push_back({volume.request.options.directory, volume.mount.get(),
-                         volume.activity.get(), volume.cache || volume.request.seals_volume()});
+                         volume.cache || volume.request.seals_volume()});
     }
   }
   return outputs;
 }
 
 bool MountedVolumes::has_pending_request() const {
-  return std::ranges::any_of(volumes_, &MountActivity::has_pending_request, &Volume::activity);
+  return std::ranges::any_of(volumes_, [](const Volume& volume) {
+    return volume.mount->get_activity().has_pending_request;
+  });
 }
 
 void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void>& result) {
@@ -394,10 +398,10 @@ void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void
 }
 
 Result<void> MountedVolumes::stop_mount(Volume& volume) {
-  if (!volume.request.options.may_publish) {
-    return volume.mount->stop();
+  if (!volume.request.options.may_publish && !volume.request.seals_volume()) {
+    return volume.mount->discard();
   }
-  return volume.mount->stop_for_publishing().map([&](const CloneSummary& summary) {
+  return volume.mount->finish().map([&](const CloneSummary& summary) {
     if (summary.copy_error) {
       print_warning(
           fmt::format("key={} keeps its version, because its layers could not be copied: {}",
@@ -434,9 +438,6 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   Result<void> result;
   for (Volume& volume : volumes_) {
     review_outputs(completion, result);
-    if (volume.request.seals_volume()) {
-      volume.mount->delete_old_orphans();
-    }
     result = combine_results(result, volume.describe_result(stop_mount(volume)));
   }
   // The caches are mounted last. If one cannot be sealed, no volume of --seal is.

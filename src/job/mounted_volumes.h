@@ -48,7 +48,7 @@ class MountedVolumes {
   [[nodiscard]] std::vector<CacheResult> list_caches() const;
   [[nodiscard]] dev_t get_first_device() const { return volumes_.front().mount->get_device(); }
   [[nodiscard]] bool is_connected() const {
-    return std::ranges::all_of(volumes_, &Mount::is_connected, &Volume::mount);
+    return std::ranges::all_of(volumes_, &JobDirectory::is_connected, &Volume::mount);
   }
   // Returns the request of a mount that another process has unmounted, or null.
   [[nodiscard]] const MountRequest* find_unmounted_request() const;
@@ -76,10 +76,9 @@ class MountedVolumes {
     MountRequest request;
     VolumeRoute route;
     std::shared_ptr<VolumeIo> attachment;
-    std::unique_ptr<Mount> mount;
+    std::unique_ptr<JobDirectory> mount;
     std::optional<JobCache> cache;
     MountEntry mount_entry;
-    std::shared_ptr<MountActivity> activity;  // Only of a job.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);

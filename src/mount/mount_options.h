@@ -25,7 +25,10 @@ struct MountOptions {
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // See FileSystemOptions.
-  bool may_be_unmounted = false;          // An unmount by another process is a regular end.
+  // The group enforces that the volume has no other writer, ever, and no reader before its seal.
+  // False for the clone of a cache in a cluster below kPrivateVolumeFeatureLevel.
+  bool is_private = false;
+  bool may_be_unmounted = false;  // An unmount by another process is a regular end.
   std::shared_ptr<RequestObserver> request_observer;  // May be null.
   LeaseObserver lease_observer;  // May be empty. Only an unsealed reader calls it.
 };

@@ -70,20 +70,35 @@ struct Configuration {
   bool operator==(const Configuration&) const = default;
 };
 
+// The group of a private volume grants one writer_term, and serves no reader before the seal. A
+// volume is private from its creation or never. See docs/design/private-volumes.md.
+enum class Privacy : std::uint8_t {
+  kShared = 0,
+  // An output without its name. Once it is sealed, its group ignores the ttl. The publication
+  // changes this value to kPrivate.
+  kUnpublishedOutput = 1,
+  kPrivate = 2,
+};
+
 struct VolumeParameters {
   // The bits of is_deleted. The first is also set once the key has ended.
-  static constexpr std::uint16_t kDeletedWithoutKey = 1;
-  static constexpr std::uint16_t kDeletedWithKey = 2;
+  static constexpr std::uint8_t kDeletedWithoutKey = 1;
+  static constexpr std::uint8_t kDeletedWithKey = 2;
 
   std::uint64_t size_bytes = 0;
   Duration ttl{};  // Zero: the volume is kept until it is deleted.
   VolumeKind kind = VolumeKind::kFiles;
   // The root sets the rest, and only with kCloneFeatureLevel.
   std::uint8_t layer_count = 0;
-  std::uint16_t is_deleted = 0;  // It remains only as a layer.
+  std::uint8_t is_deleted = 0;         // It remains only as a layer.
+  Privacy privacy = Privacy::kShared;  // Needs kPrivateVolumeFeatureLevel.
   // Once every replica has applied the seal: the pages that stay reserved, at least 1. Else 0.
   std::uint32_t sealed_page_count = 0;
 
+  [[nodiscard]] bool is_private() const { return privacy != Privacy::kShared; }
+  [[nodiscard]] bool is_unpublished_output() const {
+    return privacy == Privacy::kUnpublishedOutput;
+  }
   [[nodiscard]] bool may_have_key() const { return (is_deleted & kDeletedWithoutKey) == 0; }
   bool operator==(const VolumeParameters&) const = default;
 };

@@ -28,7 +28,7 @@ bool may_have_reference(ClusterState& state, const Volume& volume) {
 
 void retain_as_layer(ClusterState& state, Volume& volume) {
   const bool has_key = state.get_caches().find_key(volume.volume_id) != nullptr;
-  std::uint16_t deletion_bits = volume.parameters.is_deleted;
+  std::uint8_t deletion_bits = volume.parameters.is_deleted;
   // Otherwise a recovered root may have yet to restore the key.
   if (deletion_bits == 0 || volume.lineage.is_published()) {
     deletion_bits |=
