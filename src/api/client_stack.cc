@@ -9,6 +9,7 @@
 #include "api/cancellable_attach.h"
 #include "api/temporary_volume.h"
 #include "base/error.h"
+#include "net/local_nodes.h"
 #include "root_client/root_client.h"
 
 namespace ramvol {
@@ -81,6 +82,7 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
       seeds.push_back(member.address);
     }
   }
+  local_node_addresses_ = net::list_local_nodes(seeds);
   root_client_ = std::make_unique<RootClient>(
       *loop_, RootClientOptions{.seed_addresses = std::move(seeds),
                                 .named_seeds = config_.named_seeds,

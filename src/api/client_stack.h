@@ -89,6 +89,7 @@ class ClientStack {
   Credential credential_;
   std::optional<VolumeRoute> token_route_;
   std::vector<Address> token_seeds_;
+  std::vector<Address> local_node_addresses_;
   std::string last_warning_;
   Time last_warning_time_{};
   std::unique_ptr<EventLoop> loop_;

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
+#include "control/request_class.h"
 #include "control/supported_releases.h"
 #include "controller/access/propagation.h"
 #include "controller/access/request_access.h"
@@ -212,25 +213,12 @@ std::string Controller::describe_name_refusal() const {
 }
 
 void Controller::dispatch_request(RequestQueue::Entry entry) {
-  switch (entry.request.body_case()) {
-    case control::Request::kCreateVolume:
-    case control::Request::kDeleteVolumeId:
-    case control::Request::kCloneVolume:
-    case control::Request::kUpdateVolume:
-    case control::Request::kPublishCache:
-    case control::Request::kDeleteCache:
-    case control::Request::kInspectVolumeName:
-    case control::Request::kCreateToken:
+  switch (get_request_class(entry.request)) {
+    case RequestClass::kVolume:
       return queue_request(volume_requests_, std::move(entry));
-    case control::Request::kListVolumesAfter:
-    case control::Request::kListCachesAfter:
-    case control::Request::kListNodes:
-    case control::Request::kListNodeCounters:
-    case control::Request::kGetStatus:
-    case control::Request::kListTenantsAfter:
-    case control::Request::kListTokensAfter:
+    case RequestClass::kListing:
       return queue_request(listing_requests_, std::move(entry));
-    default:
+    case RequestClass::kImmediate:
       return start_request(entry.origin, entry.request);
   }
 }

@@ -31,14 +31,14 @@ void set_socket_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
 }
 
+}  // namespace
+
 bool is_loopback(const Address& address) {
   in6_addr ip{};
   std::memcpy(&ip, address.ip.data(), sizeof(ip));
   return IN6_IS_ADDR_LOOPBACK(&ip) ||
          (IN6_IS_ADDR_V4MAPPED(&ip) && address.ip[12] == IN_LOOPBACKNET);
 }
-
-}  // namespace
 
 tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, bool is_peer_local) {
   const int family = address.storage.ss_family;

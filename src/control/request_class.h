@@ -1,0 +1,41 @@
+// The classes in which requests to the root leader wait, at a gateway and at the leader. No class
+// delays another.
+#pragma once
+
+#include <cstdint>
+
+#include "control/control.pb.h"
+
+namespace ramvol {
+
+enum class RequestClass : std::uint8_t {
+  kImmediate,  // Lookups and rare changes. The leader starts them when they arrive.
+  kVolume,     // They send commands to nodes, or add records at the rate of jobs.
+  kListing,    // Their answers are large.
+};
+
+inline RequestClass get_request_class(const control::Request& request) {
+  switch (request.body_case()) {
+    case control::Request::kCreateVolume:
+    case control::Request::kDeleteVolumeId:
+    case control::Request::kCloneVolume:
+    case control::Request::kUpdateVolume:
+    case control::Request::kPublishCache:
+    case control::Request::kDeleteCache:
+    case control::Request::kInspectVolumeName:
+    case control::Request::kCreateToken:
+      return RequestClass::kVolume;
+    case control::Request::kListVolumesAfter:
+    case control::Request::kListCachesAfter:
+    case control::Request::kListNodes:
+    case control::Request::kListNodeCounters:
+    case control::Request::kGetStatus:
+    case control::Request::kListTenantsAfter:
+    case control::Request::kListTokensAfter:
+      return RequestClass::kListing;
+    default:
+      return RequestClass::kImmediate;
+  }
+}
+
+}  // namespace ramvol
