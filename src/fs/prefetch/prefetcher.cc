@@ -145,12 +145,9 @@ std::size_t Prefetcher::count_first_read(const Inode& inode) {
   if (is_dense(++read_file_count_, tree.get_named_size().inode_count)) {
     return kTreeMissCreditBytes;
   }
-  if (inode.is_orphan()) {
-    return 0;
-  }
-  const InodeId parent_id = inode.parent_ids.front();
-  return is_dense(++read_counts_by_directory_[parent_id],
-                  tree.get_inode(parent_id).directory->entries.size())
+  const Inode* parent = tree.find_parent(inode);
+  return parent != nullptr && is_dense(++read_counts_by_directory_[parent->get_id()],
+                                       parent->directory->entry_count)
              ? kDirectoryMissCreditBytes
              : 0;
 }

@@ -10,21 +10,23 @@ void TreeCursor::record_access(const Inode& file) {
 }
 
 // A listing starts with the newest name, which has the highest cookie.
-TreeCursor::Siblings& TreeCursor::get_siblings(const Inode& directory) {
-  const auto [iterator, is_new] = directories_.try_emplace(directory.get_id());
-  if (is_new) {
-    for (const auto& [cookie, name] : directory.directory->names_by_cookie) {
-      iterator->second.later_ids.push_back(directory.directory->find_entry(name)->inode_id);
-    }
+TreeCursor::Siblings* TreeCursor::find_siblings(const FileTree& tree, const Inode* directory) {
+  if (directory == nullptr || !directory->directory) {
+    return nullptr;
   }
-  return iterator->second;
+  if (const auto known = directories_.find(directory->get_id()); known != directories_.end()) {
+    return &known->second;
+  }
+  std::optional<std::vector<InodeId>> child_ids = tree.list_child_ids(*directory);
+  return child_ids ? &(directories_[directory->get_id()] = {.later_ids = std::move(*child_ids)})
+                   : nullptr;
 }
 
 void TreeCursor::move_to_file(const FileTree& tree, const Inode& file) {
   record_access(file);
-  for (const Inode* child = &file; !child->parent_ids.empty();) {
-    const Inode& parent = tree.get_inode(child->parent_ids.front());
-    Siblings& siblings = get_siblings(parent);
+  for (const Inode* child = &file; Siblings* found = find_siblings(tree, tree.find_parent(*child));
+       child = tree.find_parent(*child)) {
+    Siblings& siblings = *found;
     for (const bool is_earlier : {false, true}) {
       std::vector<InodeId>& side = is_earlier ? siblings.earlier_ids : siblings.later_ids;
       std::vector<InodeId>& other_side = is_earlier ? siblings.later_ids : siblings.earlier_ids;
@@ -36,36 +38,34 @@ void TreeCursor::move_to_file(const FileTree& tree, const Inode& file) {
         break;
       }
     }
-    child = &parent;
   }
 }
 
 void TreeCursor::restore_file(const FileTree& tree, InodeId inode_id) {
   for (const Inode* child = tree.find_inode(inode_id);
-       child != nullptr && skipped_ids_.erase(child->get_id()) > 0 && !child->parent_ids.empty();) {
-    const Inode& parent = tree.get_inode(child->parent_ids.front());
-    std::vector<InodeId>& side = get_siblings(parent).later_ids;
-    side.insert(side.begin(), child->get_id());
-    child = &parent;
+       child != nullptr && skipped_ids_.erase(child->get_id()) > 0;
+       child = tree.find_parent(*child)) {
+    if (Siblings* siblings = find_siblings(tree, tree.find_parent(*child))) {
+      siblings->later_ids.insert(siblings->later_ids.begin(), child->get_id());
+    }
   }
 }
 
 // Descends into the nearest sibling, and ascends from a directory that has none left.
 const Inode* TreeCursor::find_next_file(const FileTree& tree) {
   const Inode* directory = tree.find_inode(directory_id_);
-  while (directory != nullptr) {
+  while (Siblings* found = find_siblings(tree, directory)) {
     directory_id_ = directory->get_id();
-    Siblings& siblings = get_siblings(*directory);
+    Siblings& siblings = *found;
     std::vector<InodeId>& side = siblings.select_side();
     if (side.empty()) {
       skipped_ids_.insert(directory_id_);
-      directory =
-          directory->parent_ids.empty() ? nullptr : &tree.get_inode(directory->parent_ids.front());
+      directory = tree.find_parent(*directory);
       continue;
     }
     const Inode* child =
         skipped_ids_.contains(side.back()) ? nullptr : tree.find_inode(side.back());
-    if (child != nullptr && child->is_regular_file()) {
+    if (child != nullptr ? child->is_regular_file() : !tree.is_inode_loaded(side.back())) {
       return child;
     }
     if (child != nullptr && child->directory && !child->is_orphan() &&

@@ -20,7 +20,8 @@ class TreeCursor {
   // in proportion to their entries, so it is for an access that was not predicted.
   void move_to_file(const FileTree& tree, const Inode& file);
 
-  // Returns null if no file is left. The result is the same until skip_file() or an access.
+  // Returns null if no file is left, or the next one is not loaded yet. Any other result is the
+  // same until skip_file() or an access.
   const Inode* find_next_file(const FileTree& tree);
   void skip_file(const Inode& file) { skipped_ids_.insert(file.get_id()); }
   // Undoes skip_file(). The file becomes the farthest of its directory.
@@ -39,7 +40,8 @@ class TreeCursor {
     bool prefers_earlier = false;
   };
 
-  Siblings& get_siblings(const Inode& directory);
+  // Returns null if `directory` is null, or its entries are not loaded yet.
+  Siblings* find_siblings(const FileTree& tree, const Inode* directory);
 
   absl::node_hash_map<InodeId, Siblings> directories_;
   absl::flat_hash_set<InodeId> skipped_ids_;  // Files, and directories with no file left.

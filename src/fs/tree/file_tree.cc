@@ -129,12 +129,27 @@ const Inode& FileTree::get_inode(InodeId inode_id) const {
   return *inode;
 }
 
+bool FileTree::is_inode_loaded(InodeId /*inode_id*/) const { return true; }
+
+const Inode* FileTree::find_parent(const Inode& inode) const {
+  const Inode* parent = inode.parent_ids.empty() ? nullptr : find_inode(inode.parent_ids.front());
+  return parent != nullptr && parent->directory ? parent : nullptr;
+}
+
+std::optional<std::vector<InodeId>> FileTree::list_child_ids(const Inode& directory) const {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [cookie, name] : directory.directory->names_by_cookie) {
+    inode_ids.push_back(directory.directory->find_entry(name)->inode_id);
+  }
+  return inode_ids;
+}
+
 bool FileTree::is_within(const Inode& directory, InodeId ancestor_id) const {
   const Inode* current = &directory;
-  while (current->get_id() != ancestor_id && !current->parent_ids.empty()) {
-    current = &get_inode(current->parent_ids.front());
+  while (current != nullptr && current->get_id() != ancestor_id) {
+    current = find_parent(*current);
   }
-  return current->get_id() == ancestor_id;
+  return current != nullptr;
 }
 
 bool FileTree::apply_records(Bytes records, RecordOrigin origin) {
@@ -282,7 +297,7 @@ bool FileTree::update_inode(const InodeAttributes& attributes, std::uint64_t ver
 bool FileTree::delete_inode(InodeId inode_id) {
   const Inode* inode = find_inode(inode_id);
   if (inode == nullptr || !inode->is_orphan() ||
-      (inode->directory && !inode->directory->entries.empty())) {
+      (inode->directory && inode->directory->entry_count > 0)) {
     return false;
   }
   constexpr std::size_t kMaxDeletedStatusCount = 1024;
@@ -311,7 +326,10 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
       inode->parent_ids.size() >= kMaxLinkCount) {
     return false;
   }
-  if (inode->directory && (!inode->is_orphan() || is_within(*parent, record.inode_id))) {
+  // An empty directory contains only itself, so the load of a deep tree takes linear time.
+  if (inode->directory &&
+      (!inode->is_orphan() || parent == inode ||
+       (inode->directory->entry_count > 0 && is_within(*parent, record.inode_id)))) {
     return false;
   }
   Directory& directory = *parent->directory;
@@ -319,6 +337,7 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
       !directory.names_by_cookie.emplace(record.cookie, name).second) {
     return false;
   }
+  ++directory.entry_count;
   directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
   next_cookie_ = std::max(next_cookie_, directory.next_cookie);
   if (inode->directory) {
@@ -348,6 +367,7 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, RecordOrig
   Inode& inode = *find_mutable_inode(iterator->second.inode_id);
   directory.names_by_cookie.erase(iterator->second.cookie);
   directory.entries.erase(iterator);
+  --directory.entry_count;
   if (inode.directory) {
     inode.directory->last_parent_id = parent_id;
     --directory.subdirectory_count;

@@ -37,6 +37,7 @@ struct Directory {
 
   absl::btree_map<std::string, Entry> entries;
   absl::btree_map<std::uint64_t, std::string> names_by_cookie;
+  std::uint64_t entry_count = 0;
   std::uint64_t next_cookie = kFirstEntryCookie;
   std::uint64_t subdirectory_count = 0;
   std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
@@ -112,6 +113,13 @@ class FileTree {
   // The result stays valid until that inode is deleted.
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
   [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
+  // Returns false if find_inode() has returned null only because the inode is not loaded yet.
+  [[nodiscard]] bool is_inode_loaded(InodeId inode_id) const;
+  // Returns the directory of the first name of `inode`, or null if it has none or is not loaded.
+  [[nodiscard]] const Inode* find_parent(const Inode& inode) const;
+  // Returns the inodes of the entries of `directory`, oldest first, or nothing until they are
+  // loaded.
+  [[nodiscard]] std::optional<std::vector<InodeId>> list_child_ids(const Inode& directory) const;
   // Returns the last status of one of the inodes that the latest records have deleted, or null.
   [[nodiscard]] const DeletedInode* find_deleted_status(InodeId inode_id) const;
   // Returns whether `directory` is the directory `ancestor_id` or is below it.

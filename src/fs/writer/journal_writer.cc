@@ -394,7 +394,7 @@ void JournalWriter::cache_hole(const Transaction& transaction, std::uint64_t old
 
 void JournalWriter::delete_orphan(InodeId inode_id) {
   const Inode& inode = get_tree().get_inode(inode_id);
-  if (inode.directory && !inode.directory->entries.empty()) {
+  if (inode.directory && inode.directory->entry_count > 0) {
     return;  // Only a journal that this program did not write has such an orphan.
   }
   Transaction transaction{.inode_id = inode_id};

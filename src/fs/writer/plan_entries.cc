@@ -12,7 +12,7 @@ FileResult<void> check_removable_type(const Inode& inode, bool expects_directory
   if (expects_directory != (inode.directory != nullptr)) {
     return tl::unexpected(expects_directory ? ENOTDIR : EISDIR);
   }
-  if (inode.directory && !inode.directory->entries.empty()) {
+  if (inode.directory && inode.directory->entry_count > 0) {
     return tl::unexpected(ENOTEMPTY);
   }
   return {};
