@@ -11,6 +11,8 @@ constexpr Duration kWriterTimeout = 30s;  // From the command's exit.
 constexpr Duration kWaitWarningDelay = 5s;
 constexpr Duration kKillDelay = 2s;  // The least time from SIGTERM to SIGKILL.
 constexpr Duration kCheckInterval = 50ms;
+// The mount and the supervisor have a higher priority than the writer for which they wait.
+constexpr Duration kCheckIntervalBesideWriter = 500ms;
 
 class JobShutdown {
  public:
@@ -20,8 +22,7 @@ class JobShutdown {
   void end_descendants() {
     for (Time check_time = exit_time_; !status_.has_ended;) {
       if (read_boot_clock() >= check_time) {
-        check_descendants();
-        check_time = read_boot_clock() + kCheckInterval;
+        check_time = check_descendants();
       }
       record_writers();
       if (!status_.has_ended) {
@@ -64,7 +65,19 @@ class JobShutdown {
     }
   }
 
-  void check_descendants() {
+  // Returns when to call again. Beside a writer, no sample of the descendants could end the wait.
+  Time check_descendants() {
+    if (!is_killing_ && may_wait() && completion_.has_writer() &&
+        read_boot_clock() - exit_time_ >= kDescendantGracePeriod) {
+      warn_of_long_wait();
+      request_time_ = read_boot_clock() + kCheckIntervalBesideWriter;
+      return request_time_;
+    }
+    end_idle_descendants();
+    return read_boot_clock() + kCheckInterval;
+  }
+
+  void end_idle_descendants() {
     const Time now = read_boot_clock();
     if (is_killing_ || status_.is_termination_pending) {
       return;
@@ -115,7 +128,8 @@ class JobShutdown {
   JobCompletion& completion_;
   const JobStatus& status_ = process_.get_status();
   const Time exit_time_ = read_boot_clock();
-  Time request_time_;               // Of the last check at which a mount had a pending request.
+  // Of the last check at which a mount had a pending request, or of the first after a writer.
+  Time request_time_;
   Time termination_time_ = kNever;  // Of the first SIGTERM.
   bool is_killing_ = false;
   bool has_warned_ = false;
