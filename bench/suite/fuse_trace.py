@@ -13,6 +13,7 @@ from suite.environment import run_command, start_server
 EVENT_PATTERN = re.compile(
     r"([\d.]+): +connection (\d+) req (\d+) (?:opcode \d+ \(FUSE_(\w+)\))?")
 BACKGROUND_OPCODES = ("RELEASE", "RELEASEDIR")  # No caller waits for them.
+KERNEL_MINOR_BIT_COUNT = 20  # The kernel names a connection by its own encoding of st_dev.
 MIN_WAIT_FRACTION = 0.7  # Of the median round trip. Single ones are shorter on a real network.
 
 
@@ -36,7 +37,7 @@ def start_recording(stack: contextlib.ExitStack, path: Path) -> None:
 def read_requests(path: Path, device: int) -> list[Request]:
     """Return the requests of the mount whose st_dev is `device`, in the order of their ends."""
     text = run_command("perf", "script", "--input", path, "--fields=time,trace")
-    connection = str(os.minor(device))
+    connection = str(os.major(device) << KERNEL_MINOR_BIT_COUNT | os.minor(device))
     clock_offset = time.time() - time.monotonic()
     pending, requests = {}, []
     for timestamp, event_connection, request_id, opcode in EVENT_PATTERN.findall(text):
