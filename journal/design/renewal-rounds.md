@@ -22,7 +22,8 @@ send time back, and a successor came 8.4 s early. The model has one clock rate, 
 (`RenewalRound.DelaysASuccessorAlthoughTheClockOfAVoterJumps`).
 
 **Open:** the age of a *logged* grant or renewal is still trusted in a copy chunk and in an entry, as in 0.3.0. A test saw a successor 2.25 s early, after a learner had copied the grant from a follower whose clock had
-jumped, and had become the leader before any renewal. Ignoring that age would delay a successor by up to 9.5 s after every such copy, and a new replica cannot see the jump. No fix was built.
+jumped, and had become the leader before any renewal. Ignoring that age would delay a successor by up to 9.5 s after every such copy, and a new replica cannot see the jump. No fix was built at first;
+[a later one](../bugs/copied-grant-age-from-a-jumped-clock.md) limits the age at the sender.
 
 The same tests found that a renewal which was refused on both of its connections was repeated twice, so its copies doubled in every round. A repetition now has a new attempt number.
 

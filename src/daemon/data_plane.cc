@@ -278,7 +278,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   // A page that a queued frame refers to is reused only after the flush.
   Time poll() override {
     const Time now = runtime_.get_time();
-    context_.raft.running_clock.advance(now);
+    context_.raft.advance_running_clock(now);
     Time next_time = std::min(peers_.poll(now), copy_links_.poll(now));
     next_time = std::min(next_time, replicas_.process_replicas(now));
     context_.write_admission.finish_poll();

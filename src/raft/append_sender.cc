@@ -14,7 +14,6 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
                      LogIndex last_index, const Member* current_member) {
   const LogStore& log = state.store.log;
   RaftContext& context = state.context;
-  const Time now = context.runtime.get_time();
   absl::InlinedVector<std::byte, 2 * kKiB> trailer;
   context.payload_parts.clear();
   const LogIndex previous_index = message.get_body<Append>().previous_index;
@@ -22,7 +21,7 @@ LogIndex send_append(const RaftState& state, ConnectionId connection_id, RaftMes
   for (;; ++index) {
     const LogEntry& entry = log.get_entry(index);
     const std::size_t payload_bytes = log.collect_payload(entry, context.payload_parts);
-    const AppendedEntry record{entry.header, now - entry.local_time,
+    const AppendedEntry record{entry.header, context.get_reportable_age(entry.local_time),
                                static_cast<std::uint32_t>(entry.body.size()),
                                static_cast<std::uint32_t>(payload_bytes)};
     append_bytes(trailer, get_record_bytes(record));

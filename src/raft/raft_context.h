@@ -20,6 +20,7 @@ struct RaftContext {
   const Tuning& tuning;
   std::uint64_t generation;
   RunningClock running_clock;
+  Time stall_end_time{};  // Of the latest step that running_clock did not count in full.
   std::uint32_t cluster_feature_level = 0;  // See ReplicaHost::set_cluster_feature_level().
   // A copy log or a pinned log cannot shrink, so it takes no payload once the node's logs have this
   // many pages.
@@ -33,6 +34,21 @@ struct RaftContext {
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   BacklogGate backlog_gate;
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
+
+  void advance_running_clock(Time now) {
+    const Duration step = now - running_clock.get_last_time();
+    const Duration previous_running_time = get_running_time();
+    running_clock.advance(now);
+    if (get_running_time() - previous_running_time < step) {
+      stall_end_time = now;
+    }
+  }
+
+  // Returns a lower bound of the time since `time`, which another node may rely on. A stall cannot
+  // be told from a jump of this node's clock, so only the time after the latest stall counts.
+  [[nodiscard]] Duration get_reportable_age(Time time) const {
+    return std::max(running_clock.get_last_time() - std::max(time, stall_end_time), Duration{});
+  }
 
   // Failure detection uses this time, which leaves out the daemon's own stalls.
   [[nodiscard]] Duration get_running_time() const { return running_clock.get_elapsed(); }

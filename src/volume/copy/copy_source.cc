@@ -44,7 +44,7 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
     return chunk;
   }
   chunk.snapshot = {store.get_volume_state(), *store.configuration,
-                    context.runtime.get_time() - store.apply_state->renewal_time};
+                    context.get_reportable_age(store.apply_state->renewal_time)};
   chunk.extended_state = *store.extended_state;
   const auto scan_chunk = [&](std::uint32_t max_page_count, const auto& visitor) {
     return scan_chunk_entries(store.index, chunk.response.first_key, request.base_index,

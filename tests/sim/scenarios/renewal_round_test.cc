@@ -196,6 +196,23 @@ TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfAVoterJumps) {
   EXPECT_EQ(&cluster.get_leader(volume_id), &node_c);
 }
 
+// The learner has only the source's word for the age of the grant, and then becomes the leader.
+TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfACopySourceJumps) {
+  const SimulatedTime deadline = pause_writer();
+  for (SimulatedNode* node : {&node_b, &node_c}) {
+    node->get_clock().reset_time(node->get_clock().read_time() + 2 * kAttachmentDuration);
+  }
+  SimulatedNode& new_node = cluster.get_node(3);
+  const Member new_member = cluster.create_joining_replica(volume_id, new_node).value();
+  request_replacement(node_a, /*intent_id=*/1, ReplicaId{2}, new_member);
+  cluster.advance_time(1s);
+  transfer_leadership(new_member.replica_id);
+  cluster.advance_time(500ms);
+  ASSERT_EQ(&cluster.get_leader(volume_id), &new_node);
+
+  expect_successor_at(deadline);
+}
+
 // On a late link each renewal is sent on two connections, and so is refused twice.
 TEST_F(RenewalRound, IsRepeatedOnceForTwoRefusals) {
   cluster.advance_time(kWriterRenewalInterval + 100ms);  // The link has its control connection.
