@@ -21,6 +21,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [A reserve for metadata](design/metadata-reserve.md)
 - [Layering in the client, against a plain copy](design/layering.md)
 - [A running job published the files of a deleted cache again](bugs/deleted-cache-is-published-again.md)
+- [A recovered root freed the parent of a clone on nodes that had just joined](bugs/clone-on-uncounted-nodes.md)
+- [A copy from a node whose clock had jumped admitted a successor early](bugs/copied-grant-age-from-a-jumped-clock.md)
 - [Leads of the core](bugs/leads-of-the-core.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)
 - [Unlinked files and listings under change](design/orphans-and-listings.md)

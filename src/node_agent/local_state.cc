@@ -82,7 +82,8 @@ const control::ClusterView& LocalState::get_view() {
 
 bool LocalState::learn_view(const control::ClusterView& view) {
   const std::uint64_t previous_epoch = get_epoch();
-  const std::uint32_t previous_node_count = is_newcomer() ? 0 : record_.view().node_count();
+  const std::uint32_t previous_node_count =
+      is_newcomer() ? 0 : std::max(record_.view().node_count(), get_grantor_set().node_count());
   std::string previous_configuration = record_.view().configuration();
   if (view.ByteSizeLong() > kMaxViewBytes || !merge_view(*record_.mutable_view(), view)) {
     return false;

@@ -43,9 +43,8 @@ bool EvictionPlan::add_next_key(TenantId tenant_id) {
   return false;
 }
 
-// After a recovery of the root, an unreported clone may need a volume. A complete inventory rests
-// on a node count that can lack the latest nodes, so that risk is taken only for a version of a
-// cache.
+// After a recovery of the root, an unreported clone may need a volume. An operator's statement that
+// silent nodes are gone can complete the inventory, so only a version of a cache is evicted then.
 bool EvictionPlan::may_have_unreported_clone(const Volume& volume) const {
   return state_.is_from_earlier_epoch(volume.volume_id) &&
          !(state_.has_complete_inventory() &&

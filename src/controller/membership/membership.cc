@@ -42,11 +42,7 @@ const control::ClusterView& Membership::get_view() {
     const Volume& root = state_.get_root_volume();
     view_.set_configuration(encode_configuration(root.get_configuration()));
     view_.set_feature_level(state_.get_feature_level());
-    // The next recovery must also wait for the nodes that this one has not heard of.
-    const control::RecoveryRecord& recovery = state_.get_recovery();
-    const bool may_lack_nodes = !recovery.is_complete() && !recovery.ignores_unknown_nodes();
-    view_.set_node_count(std::max<std::uint32_t>(
-        state_.get_node_counts().total_count, may_lack_nodes ? recovery.previous_node_count() : 0));
+    view_.set_node_count(state_.get_recovery_node_count());
     // Incarnations are random, so the first ones are a uniform sample, and a stable one. It has the
     // dead nodes too, for root_client/unfinalized_recovery.h.
     view_.clear_other_addresses();
@@ -237,6 +233,9 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
     node.record.set_segment_bytes(registration.segment_bytes());
     node.record.set_capacity_bytes(registration.capacity_bytes());
     node.record.set_max_replica_count(registration.max_replica_count());
+    // Every node knows the root's voters.
+    node.record.set_is_uncounted(state_.get_feature_level() >= kRootLeaseFeatureLevel &&
+                                 !node.has_root_replica);
   });
   node.is_joining = true;
   spdlog::info("node={} joined: incarnation={} address={} failure_domain={}", node.get_name(),

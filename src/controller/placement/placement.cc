@@ -49,6 +49,8 @@ std::size_t count_nodes_in_domain(std::span<Node* const> nodes, const Node& node
   return std::ranges::count(nodes, node.get_domain(), &Node::get_domain);
 }
 
+bool is_uncounted(const Node* node) { return node->record.is_uncounted(); }
+
 // Returns no nodes unless `scope` can satisfy the whole request.
 std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const PlacementRequest& request,
                                    Horizon horizon, const SpaceForecast& forecast = {}) {
@@ -70,7 +72,16 @@ std::vector<Node*> choose_in_scope(std::span<Node* const> scope, const Placement
     return std::tuple(node != request.near_node, count_nodes_in_domain(members, *node), is_slow,
                       copy_count, get_reserved_share(*node), tie_breaker);
   };
+  // A recovered root that overlooked most replicas of a clone could free that clone's layers.
+  const bool needs_counted_majority =
+      horizon == Horizon::kNow && !(request.volume_id && is_root_volume(*request.volume_id));
   for (std::size_t count = 0; count < request.node_count; ++count) {
+    if (needs_counted_majority && std::ranges::any_of(members, is_uncounted)) {
+      std::erase_if(candidates, is_uncounted);
+    }
+    if (candidates.empty()) {
+      return {};
+    }
     const auto best = std::ranges::min_element(candidates, {}, get_rank);
     members.push_back(*best);
     candidates.erase(best);

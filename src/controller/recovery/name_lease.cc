@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/coverage.h"
@@ -134,6 +135,7 @@ void NameLease::send_request(Node& node) {
 void NameLease::store_set(control::GrantorSet set) {
   set.set_version(state_.allocate_sequence());
   set.set_has_missed_key_change(state_.has_missed_key_change());
+  set.set_node_count(state_.get_recovery_node_count());
   std::map<Incarnation, Grant> grants;
   for (const Incarnation& incarnation : list_incarnations(set)) {
     grants[incarnation] = grants_[incarnation];
@@ -172,6 +174,32 @@ void NameLease::update_grantors() {
       (selected_node_version_ != node_version_ && !context_.timers.is_pending(selection_timer_));
   if (has_pending_change && is_set_confirmed()) {
     start_next_change();
+  }
+  update_node_count();
+}
+
+// A recovery hears from most grantors, so it learns a count that half of them have stored. It does
+// not count the root's voters, whose loss the operator asserts, so the others must have it too.
+void NameLease::update_node_count() {
+  if (get_set().node_count() != state_.get_recovery_node_count()) {
+    if (is_set_confirmed()) {  // Otherwise many joining nodes would each cause a version.
+      store_set(get_set());
+    }
+    return;
+  }
+  const auto lacks_set = [&](const auto& entry) {
+    const Node* node = find_grantor(state_, entry.first);
+    return node != nullptr && node->is_connected() && !node->record.is_fenced() &&
+           entry.second.version < get_set().version();
+  };
+  if (state_.get_node_counts().uncounted_count == 0 || !is_set_confirmed() ||
+      std::ranges::any_of(grants_, lacks_set)) {
+    return;
+  }
+  for (Node& node : std::views::values(state_.get_nodes())) {
+    if (node.record.is_uncounted()) {
+      state_.update_node(node, [&] { node.record.set_is_uncounted(false); });
+    }
   }
 }
 

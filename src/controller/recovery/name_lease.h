@@ -49,6 +49,7 @@ class NameLease {
   [[nodiscard]] bool has_fenced_grantor() const;
   void extend_lease();
   void start_next_change();
+  void update_node_count();
   void store_set(control::GrantorSet set);
   void send_request(Node& node);
 

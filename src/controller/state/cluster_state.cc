@@ -323,6 +323,14 @@ Node& ClusterState::find_or_add_node(const Incarnation& incarnation, const Addre
   return node;
 }
 
+// The next recovery must also wait for the nodes that this root has not heard of since its own.
+std::uint32_t ClusterState::get_recovery_node_count() const {
+  const control::RecoveryRecord& recovery = get_recovery();
+  const bool may_lack_nodes = !recovery.is_complete() && !recovery.ignores_unknown_nodes();
+  return std::max<std::uint32_t>(node_counts_.total_count,
+                                 may_lack_nodes ? recovery.previous_node_count() : 0);
+}
+
 void ClusterState::account_node(Node& node, int sign) {
   if (node.is_gone()) {
     return;
@@ -331,6 +339,7 @@ void ClusterState::account_node(Node& node, int sign) {
   update_index(nodes_by_address_, {node.address, node.incarnation}, &node, sign);
   add_if(true, node_counts_.total_count, sign);
   add_if(node.is_eligible(), node_counts_.eligible_count, sign);
+  add_if(node.record.is_uncounted(), node_counts_.uncounted_count, sign);
   add_if(node.liveness == Liveness::kReconnecting, node_counts_.reconnecting_count, sign);
   add_if(node.is_connected(), node_counts_.connected_count, sign);
   add_if(node.liveness == Liveness::kSuspect, node_counts_.suspect_count, sign);

@@ -28,6 +28,7 @@ struct NodeCounts {
   std::size_t reconnecting_count = 0;
   std::size_t connected_count = 0;
   std::size_t suspect_count = 0;
+  std::size_t uncounted_count = 0;                         // See NodeRecord::is_uncounted.
   std::size_t silent_count = 0;                            // Suspect or dead.
   std::map<std::string, std::size_t> available_by_domain;  // See Node::is_available(). No zeros.
 
@@ -91,6 +92,8 @@ class ClusterState {
 
   std::map<Incarnation, Node>& get_nodes() { return nodes_; }
   [[nodiscard]] const NodeCounts& get_node_counts() const { return node_counts_; }
+  // Returns the number of nodes whose inventories a recovery of this root must wait for.
+  [[nodiscard]] std::uint32_t get_recovery_node_count() const;
   std::vector<Node*> list_nodes();
   Node* find_node(const Incarnation& incarnation);
   Node* find_node_by_name(const std::string& name);

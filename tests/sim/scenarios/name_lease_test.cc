@@ -162,6 +162,33 @@ TEST_F(RootLease, IsNotRegainedThroughTheReplacementOfAFencedGrantor) {
   EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
+// This is a known issue: no memory of the recovery is left on the old root's side.
+TEST_F(RootLease, DISABLED_IsNotRegainedThroughTheReplacementOfAllFencedGrantors) {
+  separate_nodes(list_nodes(0, 5));
+  ASSERT_OK(call_root(&RootClient::recover_root));
+
+  network.heal_partitions();
+  separate_nodes(list_nodes(0, 11));
+  std::ranges::for_each(list_nodes(5, 11), &SimulatedNode::replace_anchor);
+  cluster.advance_time(25s);
+
+  EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
+}
+
+// This is a known issue: the leader cannot see that its lease has ended.
+TEST_F(RootLease, DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
+  const Nodes old_nodes = list_nodes(0, 5);
+  separate_nodes(old_nodes);
+  for (SimulatedNode* node : old_nodes) {
+    node->pause_host(ClockMode::kFrozen);
+  }
+  ASSERT_OK(call_root(&RootClient::recover_root));
+
+  std::ranges::for_each(old_nodes, &SimulatedNode::resume_host);
+
+  EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
+}
+
 TEST_F(RootLease, AllowsNoSecondRecoveryThroughTheReplacementOfFencedGrantors) {
   Nodes old_nodes = list_nodes(0, 2);
   std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));

@@ -31,8 +31,36 @@ class UnreportedClone : public testing::Test, protected CloneScenario {
     cluster.advance_time(2s);
   }
 
+  // Adds three nodes, and keeps from all others the commands that `is_dropped` selects.
+  std::vector<SimulatedNode*> add_nodes_unannounced(
+      const std::function<bool(const control::NodeCommand&)>& is_dropped) {
+    const std::vector new_nodes{&cluster.add_node(), &cluster.add_node(), &cluster.add_node()};
+    filter_control_messages(
+        [=](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
+          return is_dropped(envelope.command()) && std::ranges::count(new_nodes, &destination) == 0
+                     ? FrameAction::kDrop
+                     : FrameAction::kDeliver;
+        });
+    cluster.advance_time(300ms);
+    return new_nodes;
+  }
+
+  // Clones the parent until `is_placed` holds, and returns false if no attempt succeeds.
+  bool clone_parent_until(const std::function<bool()>& is_placed, int attempt_count) {
+    for (int attempt = 0; attempt < attempt_count; ++attempt) {
+      clone_id = clone_volume("parent", "clone").value().volume_id;
+      if (is_placed()) {
+        return true;
+      }
+      EXPECT_OK(call_root(&RootClient::delete_volume_by_id, clone_id));
+      cluster.advance_time(100ms);
+    }
+    return false;
+  }
+
   // `returning_nodes` are stopped, and start before the recovery.
-  void check_parent_outlasts_eviction(const std::vector<SimulatedNode*>& returning_nodes) {
+  void check_parent_outlasts_eviction(const std::vector<SimulatedNode*>& returning_nodes,
+                                      bool deletes_parent = false) {
     const std::vector<SimulatedNode*> clone_nodes = get_voters(clone_id);
     std::ranges::for_each(get_voters(get_root_id()), &SimulatedNode::replace_anchor);
     std::ranges::for_each(clone_nodes, &SimulatedNode::stop_daemon);
@@ -41,6 +69,10 @@ class UnreportedClone : public testing::Test, protected CloneScenario {
     ASSERT_OK(epoch);
     root_epoch = *epoch;
     cluster.advance_time(5s);
+
+    if (deletes_parent) {
+      ASSERT_OK(call_root(&RootClient::delete_volume_by_id, parent_id));
+    }
 
     // The job's clone fits the quota only without the parent.
     ASSERT_OK(call_root(&RootClient::update_tenant, std::string(kDefaultTenantName),
@@ -83,26 +115,31 @@ TEST_F(UnreportedClone, KeepsItsParentAlthoughRemovedNodesReturn) {
 // The other nodes get the new node count only with the answer to their next heartbeat.
 TEST_F(UnreportedClone, KeepsItsParentAlthoughItsNodesHadJustJoined) {
   parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
-  const std::vector new_nodes{&cluster.add_node(), &cluster.add_node(), &cluster.add_node()};
-  filter_control_messages(
-      [=](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
-        return envelope.command().has_view() && std::ranges::count(new_nodes, &destination) == 0
-                   ? FrameAction::kDrop
-                   : FrameAction::kDeliver;
-      });
-  cluster.advance_time(300ms);
-  while (true) {
-    clone_id = clone_volume("parent", "clone").value().volume_id;
-    if (std::ranges::is_permutation(get_voters(clone_id), new_nodes)) {
-      break;
-    }
-    ASSERT_OK(call_root(&RootClient::delete_volume_by_id, clone_id));
-    cluster.advance_time(100ms);
-  }
+  const std::vector new_nodes = add_nodes_unannounced(&control::NodeCommand::has_view);
+  ASSERT_TRUE(clone_parent_until(
+      [&] { return std::ranges::is_permutation(get_voters(clone_id), new_nodes); }, 1000));
   ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
   network.set_frame_filter({});
 
-  check_parent_outlasts_eviction({});
+  check_parent_outlasts_eviction({}, /*deletes_parent=*/true);
+}
+
+TEST_F(UnreportedClone, HasMostReplicasOnNodesThatTheGrantorsHaveCounted) {
+  parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
+  // The new nodes are then the emptiest ones.
+  for (int index = 0; index < 6; ++index) {
+    create_parent(fmt::format("other-{}", index), "fills");
+  }
+  const std::vector new_nodes = add_nodes_unannounced([](const control::NodeCommand& command) {
+    return command.has_view() || command.request_lease().has_grantor_set();
+  });
+  const auto count_new_voters = [&] {
+    return std::ranges::count_if(get_voters(clone_id), [&](const SimulatedNode* node) {
+      return std::ranges::count(new_nodes, node) != 0;
+    });
+  };
+
+  EXPECT_FALSE(clone_parent_until([&] { return count_new_voters() > 1; }, 20));
 }
 
 }  // namespace
