@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -74,6 +75,37 @@ def test_read_into_unaligned_buffers_sees_one_write(cluster, writer, uid, sizes)
         mount_privately(cluster, uid, "--read-only") as reader,
     ):
         assert int(run_python_as_owner(reader, source)) == 0
+
+
+@requires_root
+@pytest.mark.parametrize("request_index", [0, 1])
+def test_split_read_waits_until_its_thread_has_a_cpu(cluster, writer, request_index):
+    """From one request on, the mount's /proc shows the caller as a thread that waits for a CPU."""
+    (writer.path / "file").write_bytes(bytes(MIB))
+    state_path = cluster.make_path("state")
+    state_path.write_text("running\n")
+    source = TORN_READ_SOURCE.format(sizes="[1 << 20]", read_count=1).replace(
+        "file.seek(0)", "print(flush=True); input()")
+    with mount_privately(cluster, 0, "--read-only") as reader:
+        enter_namespace = ["nsenter", "--mount", "--target", str(reader.process.pid)]
+        with subprocess.Popen(
+            [*enter_namespace, "/usr/bin/python3", "-c", source, reader.path],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
+        ) as caller:
+            proc_path = Path(f"/proc/{caller.pid}/syscall")
+            caller.stdout.readline()
+            daemons = list(map(cluster.get_daemon, cluster.get_replica_nodes("files")))
+            with pause_processes(daemons if request_index else [reader.process]):
+                caller.stdin.write(b"\n")
+                wait_until(lambda: " 0x100000 " in proc_path.read_text(), "the read had begun")
+                time.sleep(0.2)
+                run_command(*enter_namespace, "mount", "--bind", state_path, proc_path)
+            with pytest.raises(subprocess.TimeoutExpired):
+                caller.wait(0.5)
+            with open(writer.path / "file", "r+b", buffering=0) as file:
+                file.write(b"n" * MIB)
+            run_command(*enter_namespace, "umount", "--lazy", proc_path)
+            assert int(caller.stdout.read()) == 0
 
 
 @requires_root

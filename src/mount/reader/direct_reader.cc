@@ -17,6 +17,7 @@ constexpr std::size_t kAssumedBufferCount = 16;
 constexpr Duration kAsynchronousRemainderTimeout = 500ms;
 // Any other remainder is left only by a call that has failed or was killed.
 constexpr Duration kRemainderTimeout = 60s;
+constexpr Duration kInspectionRetryDelay = 1ms;
 constexpr std::size_t kMaxRemainderCount = 512;  // Each has less than 1 MiB.
 
 // Returns whether `buffer_count` buffers with `length` bytes can fill all pieces of a request.
@@ -68,9 +69,12 @@ std::optional<std::uint64_t> read_call_offset(pid_t thread_id, const SystemCall&
 void DirectReader::read_file(pid_t thread_id, const Extent& range,
                              const FileCallback<Bytes>& callback) {
   const Remainder* remainder = find_remainder(thread_id, range);
-  const auto call = remainder != nullptr ? read_system_call(thread_id) : std::nullopt;
-  if (call && remainder->call_offset &&
-      remainder->call_offset == read_call_offset(thread_id, *call)) {
+  bool is_running = false;
+  const auto call = remainder != nullptr ? read_system_call(thread_id, &is_running) : std::nullopt;
+  if (is_running) {
+    defer_read(thread_id, range, callback);
+  } else if (call && remainder->call_offset &&
+             remainder->call_offset == read_call_offset(thread_id, *call)) {
     consume_remainder(thread_id, range.length, callback);
   } else if (call && !remainder->call_offset && !is_scalar_read(*call) &&
              !is_vectored_read(*call)) {
@@ -103,9 +107,13 @@ void DirectReader::read_first_part(pid_t thread_id, const Extent& range,
 
 bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
                                    const FileCallback<Bytes>& callback) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
+  bool is_running = false;
+  const std::optional<SystemCall> call = read_system_call(thread_id, &is_running);
+  if (is_running) {
+    defer_read(thread_id, range, callback);
+  }
   if (!call) {
-    return false;
+    return is_running;
   }
   Remainder whole{.range = {range.stream_id, range.offset, kMaxTransferBytes}};
   if (is_scalar_read(*call) || is_vectored_read(*call)) {
@@ -138,6 +146,15 @@ bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
   };
   prefetcher_.read_file(range.stream_id, range.offset, whole.range.length, std::move(handle_data));
   return true;
+}
+
+// /proc shows the system call only of a thread that sleeps. A thread that was preempted after it
+// had queued its request, or that a signal has woken, sleeps as soon as it gets a CPU: the kernel
+// waits for every direct read, because the connection has no FUSE_ASYNC_DIO.
+void DirectReader::defer_read(pid_t thread_id, const Extent& range,
+                              const FileCallback<Bytes>& callback) {
+  deferred_reads_.push_back({thread_id, range, callback});
+  retry_time_ = std::min(retry_time_, get_time() + kInspectionRetryDelay);
 }
 
 // The request may begin a new call. If the file has changed, only the lease shows that the change
@@ -211,7 +228,13 @@ void DirectReader::await_remainders(const FileTree& tree, const std::function<vo
 }
 
 Time DirectReader::poll() {
-  Time poll_time = kNever;
+  if (retry_time_ != kNever && get_time() >= retry_time_) {
+    retry_time_ = kNever;
+    for (const auto& [thread_id, range, callback] : std::exchange(deferred_reads_, {})) {
+      read_file(thread_id, range, callback);
+    }
+  }
+  Time poll_time = retry_time_;
   std::vector<pid_t> expired_ids;
   for (const auto& [thread_id, remainder] : remainders_) {
     if (get_time() >= remainder.expiry_time) {

@@ -38,6 +38,13 @@ class DirectReader {
     std::vector<std::function<void()>> end_callbacks;
   };
 
+  struct DeferredRead {
+    pid_t thread_id = 0;
+    Extent range;
+    FileCallback<Bytes> callback;
+  };
+
+  void defer_read(pid_t thread_id, const Extent& range, const FileCallback<Bytes>& callback);
   void read_first_part(pid_t thread_id, const Extent& range, const FileCallback<Bytes>& callback);
   // Returns false, without a read, unless the kernel may have split the thread's call after
   // `range`.
@@ -54,6 +61,8 @@ class DirectReader {
   ReaderSession& reader_session_;
   Prefetcher& prefetcher_;
   absl::btree_map<pid_t, Remainder> remainders_;
+  std::vector<DeferredRead> deferred_reads_;  // Their threads have not begun to sleep.
+  Time retry_time_ = kNever;
 };
 
 }  // namespace ramvol
