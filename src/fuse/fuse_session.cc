@@ -75,6 +75,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
   std::unique_ptr<FuseSession> self(new FuseSession(loop, context, affinity));
   self->kill_handler_ = options.kill_handler;
   self->request_timeout_ = options.request_timeout;
+  self->clears_set_id_bits_ = options.clears_set_id_bits;
   self->request_observer_ = options.request_observer;
   self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
   if (self->session_ != nullptr && options.needs_syncfs) {
@@ -271,7 +272,7 @@ int FuseSession::invalidate_pages(const Extent& range) const {
   return write(get_descriptor(), &message, sizeof(message)) < 0 ? errno : 0;
 }
 
-// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
+// libfuse 3.14 cannot request three capabilities, so these hooks add them to its FUSE_INIT reply.
 // Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName, or FUSE_SYNCFS.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   ssize_t length = read(descriptor, buffer, size);
@@ -300,7 +301,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_INIT_EXT;
+    reply.flags |= FUSE_INIT_EXT | (self.clears_set_id_bits_ ? FUSE_HANDLE_KILLPRIV_V2 : 0);
     reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
     const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,

@@ -45,6 +45,9 @@ class FuseSession {
     bool is_read_only = false;
     // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
     bool needs_syncfs = false;
+    // FUSE_HANDLE_KILLPRIV_V2: the operation `setattr` clears the set-id bits. The kernel then
+    // remembers that a file has no capabilities, instead of asking before each write.
+    bool clears_set_id_bits = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};
   };
@@ -152,6 +155,7 @@ class FuseSession {
   std::unique_ptr<AbortWatchdog> abort_watchdog_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
+  bool clears_set_id_bits_ = false;
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.
 };

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "mount/writer/memory_reserve.h"
+#include "mount/writable/memory_reserve.h"
 
 namespace ramvol {
 namespace {

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "mount/writable/change_handlers.h"
 #include "mount/writer/writer_mount.h"
 #include "mount/writer/writer_pages.h"
 
@@ -14,25 +15,6 @@ namespace {
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
   get_writer(FuseRequest(handle)).kernel_inodes.remove_references(inode_id, count);
   fuse_reply_none(handle);
-}
-
-void create_inode(fuse_req_t handle, const EntryName& entry, const NewInode& new_inode) {
-  const FuseRequest request(handle);
-  request.get_file_system().create_inode(request.get_caller(), entry, new_inode,
-                                         request.make_callback(&FuseRequest::reply_entry));
-}
-
-void handle_mknod(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
-                  dev_t device_number) {
-  create_inode(handle, {parent_id, name}, {mode, static_cast<std::uint32_t>(device_number)});
-}
-
-void handle_mkdir(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode) {
-  create_inode(handle, {parent_id, name}, {S_IFDIR | mode});
-}
-
-void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id, const char* name) {
-  create_inode(handle, {parent_id, name}, {.mode = S_IFLNK | ACCESSPERMS, .link_target = target});
 }
 
 void reply_created_file(const FuseRequest& request, const FileStatus& status, int open_flags) {
@@ -49,16 +31,11 @@ void reply_created_file(const FuseRequest& request, const FileStatus& status, in
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
                    fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const Caller caller = request.get_caller(/*defers_acknowledgement=*/true);
-  const auto reply =
+  create_file(
+      request, {parent_id, name}, mode,
       request.make_callback([flags = file_info->flags](FuseRequest request, const auto& status) {
         reply_created_file(request, status, flags);
-      });
-  if (name == kUnnamedFileName) {
-    request.get_file_system().create_unnamed_file(caller, parent_id, mode, reply);
-  } else {
-    request.get_file_system().create_inode(caller, {parent_id, name}, {mode}, reply);
-  }
+      }));
 }
 
 // The kernel never discards these attributes, and would drop the file's pages for another time.
@@ -100,28 +77,15 @@ void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
                    fuse_ino_t target_parent_id, const char* target_name, unsigned int flags) {
   const FuseRequest request(handle);
-  const unsigned int mode_flags = flags & ~RENAME_WHITEOUT;
-  if (mode_flags != 0 && mode_flags != RENAME_NOREPLACE && mode_flags != RENAME_EXCHANGE) {
-    request.reply_error(EINVAL);
-    return;
-  }
-  const RenameMode mode = mode_flags == 0                  ? RenameMode::kReplace
-                          : mode_flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
-                                                           : RenameMode::kExchange;
   protect_link_count(request, {target_parent_id, target_name});
-  std::invoke(flags == mode_flags ? &FileSystem::rename_entry : &FileSystem::rename_with_whiteout,
-              request.get_file_system(), request.get_caller(),
-              EntryName{source_parent_id, source_name}, EntryName{target_parent_id, target_name},
-              mode, request.make_callback(reply_to_removal));
+  rename_entry(request, {source_parent_id, source_name}, {target_parent_id, target_name}, flags,
+               request.make_callback(reply_to_removal));
 }
 
 }  // namespace
 
 void add_entry_handlers(fuse_lowlevel_ops& operations) {
   operations.forget = handle_forget;
-  operations.mknod = handle_mknod;
-  operations.mkdir = handle_mkdir;
-  operations.symlink = handle_symlink;
   operations.create = handle_create;
   operations.link = handle_link;
   operations.unlink = handle_remove<false>;

@@ -1,7 +1,6 @@
 // The FUSE requests for extended attributes. The kernel has checked their permissions.
 // journal/design/extended-attributes.md has its rules.
 #include <sys/syscall.h>
-#include <sys/xattr.h>
 
 #include <cerrno>
 #include <string_view>
@@ -87,36 +86,10 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
   }
 }
 
-void change_extended_attribute(fuse_req_t handle, InodeId inode_id,
-                               const ExtendedAttributeChange& change) {
-  const FuseRequest request(handle);
-  if (const int error = check_attribute_name(change.name); error != 0) {
-    request.reply_error(error);
-    return;
-  }
-  request.get_file_system().change_extended_attribute(
-      request.get_caller(), inode_id, change, request.make_callback(&FuseRequest::reply_success));
-}
-
-void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,
-                     std::size_t length, int flags) {
-  change_extended_attribute(handle, inode_id,
-                            {.name = name,
-                             .value = std::string(value, length),
-                             .must_exist = (flags & XATTR_REPLACE) != 0,
-                             .must_not_exist = (flags & XATTR_CREATE) != 0});
-}
-
-void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name) {
-  change_extended_attribute(handle, inode_id, {.name = name});
-}
-
 }  // namespace
 
 void add_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
   operations.getxattr = handle_getxattr;
-  operations.setxattr = handle_setxattr;
-  operations.removexattr = handle_removexattr;
 }
 
 }  // namespace ramvol

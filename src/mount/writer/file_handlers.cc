@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "mount/common_handlers.h"
+#include "mount/writable/change_handlers.h"
 #include "mount/writer/writer_mount.h"
 #include "mount/writer/writer_pages.h"
 
@@ -192,27 +193,12 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off
   }
 }
 
-// The kernel sends only SEEK_HOLE and SEEK_DATA. It does not write mapped stores back first, so a
-// mapped inode has no holes.
 void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int whence,
                   fuse_file_info* file_info) {
   const FuseRequest request(handle);
-  const auto reply = request.make_callback([](FuseRequest request, std::uint64_t position) {
-    fuse_reply_lseek(request.get_handle(), static_cast<off_t>(position));
-  });
-  if (!get_writer(request).kernel_inodes.get_inode(inode_id).is_mapped()) {
-    handle_stored_lseek(handle, inode_id, offset, whence, file_info);
-    return;
-  }
-  const auto find_position = [=](const FileStatus& status) -> FileResult<std::uint64_t> {
-    if (offset < 0 || std::cmp_greater_equal(offset, status.size)) {
-      return tl::unexpected(ENXIO);
-    }
-    return whence == SEEK_HOLE ? status.size : offset;
-  };
-  request.get_file_system().get_status(
-      request.get_caller(), inode_id,
-      [=](const FileResult<FileStatus>& status) { reply(status.and_then(find_position)); });
+  get_writer(request).kernel_inodes.get_inode(inode_id).is_mapped()
+      ? seek_in_mapped_file(request, inode_id, offset, whence)
+      : handle_stored_lseek(handle, inode_id, offset, whence, file_info);
 }
 
 }  // namespace

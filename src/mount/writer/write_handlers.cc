@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "mount/kernel_workarounds/buffer_populator.h"
 #include "mount/kernel_workarounds/caller_privileges.h"
+#include "mount/writable/change_handlers.h"
 #include "mount/writer/page_eviction.h"
 #include "mount/writer/writer_mount.h"
 #include "mount/writer/writer_pages.h"
@@ -21,24 +22,6 @@ namespace {
 
 // Stands for the subject of syncfs.
 constexpr InodeId kAllInodes = 0;
-
-AttributeChange decode_attribute_change(const struct stat& values, int fields) {
-  const auto decode_field = [&](int field, auto value) {
-    return (fields & field) != 0 ? std::optional(value) : std::nullopt;
-  };
-  const auto decode_time = [&](int field, int now_field, const timespec& value) -> TimeChange {
-    using Kind = TimeChange::Kind;
-    const Kind kind = (fields & now_field) != 0 ? Kind::kNow : Kind::kExplicit;
-    return {(fields & field) != 0 ? kind : Kind::kKeep, {value.tv_sec, value.tv_nsec}};
-  };
-  return {.mode = decode_field(FUSE_SET_ATTR_MODE, values.st_mode),
-          .uid = decode_field(FUSE_SET_ATTR_UID, values.st_uid),
-          .gid = decode_field(FUSE_SET_ATTR_GID, values.st_gid),
-          .size = decode_field(FUSE_SET_ATTR_SIZE, static_cast<std::uint64_t>(values.st_size)),
-          .access_time = decode_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
-          .modification_time =
-              decode_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
-}
 
 // The request may extend the file to `end`.
 void record_modification(const FuseRequest& request, InodeId inode_id, std::uint64_t end = 0,
@@ -197,21 +180,19 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int flags, off_t offset, off_t length,
                       fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  if ((flags & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
-    request.reply_error(EOPNOTSUPP);
+  const FileResult<AllocateMode> mode = decode_allocate_mode(flags);
+  if (!mode) {
+    request.reply_error(mode.error());
     return;
   }
-  const bool keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0;
-  record_modification(request, inode_id, keeps_size ? 0 : offset + length);
+  record_modification(request, inode_id, mode == AllocateMode::kExtendSize ? offset + length : 0);
   WriterMount& mount = get_writer(request);
-  const bool punches_hole = (flags & FALLOC_FL_PUNCH_HOLE) != 0;
+  const bool punches_hole = mode == AllocateMode::kPunchHole;
   const Caller caller = begin_change(request, inode_id, /*defers_acknowledgement=*/true,
                                      punches_hole ? offset : UINT64_MAX);
   const auto reply = request.make_callback(&FuseRequest::reply_success);
   if (!punches_hole) {
-    mount.file_system->allocate_range(
-        caller, inode_id, offset, length,
-        keeps_size ? AllocateMode::kKeepSize : AllocateMode::kExtendSize, reply);
+    mount.file_system->allocate_range(caller, inode_id, offset, length, *mode, reply);
   } else {
     mount.hole_puncher->punch_hole(caller, inode_id, offset, length, reply);
   }

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "mount/common_handlers.h"
+#include "mount/writable/change_handlers.h"
 #include "mount/writer/page_eviction.h"
 #include "mount/writer/writer_pages.h"
 
@@ -12,42 +12,14 @@ namespace ramvol {
 Result<std::unique_ptr<MountBackend>> WriterMount::create(const MountContext& context) {
   Result<FileClock> clock = FileClock::create();
   RAMVOL_RETURN_IF_ERROR(clock);
-  std::unique_ptr<MountBackend> mount(new WriterMount(context, std::move(*clock)));
-  RAMVOL_RETURN_IF_ERROR(run_until_complete(context.loop, [&](Callback<void> callback) {
-    mount->file_system->load_metadata(std::move(callback));
-  }));
+  std::unique_ptr<WriterMount> mount(new WriterMount(context, std::move(*clock)));
+  RAMVOL_RETURN_IF_ERROR(mount->load_metadata());
   return mount;
 }
 
 // A name needs no deadline: the kernel uses it only with valid attributes of its directory.
 WriterMount::WriterMount(const MountContext& context, FileClock clock)
-    : MountBackend(context, {.entry_timeout = kUnlimitedCacheTimeout}),
-      error_handler_(context.error_handler),
-      clock_(std::move(clock)) {
-  FileSystemOptions file_system_options{
-      .get_time = [this] { return loop.get_time(); },
-      .get_wall_time = [this] { return clock_.get_time(); },
-      .mode = options.mode,
-      .get_inode_use = [this](InodeId id) { return kernel_inodes.get_use(id); },
-      .update_inode_uses =
-          [this] {
-            session->handle_queued_forgets();
-            loop.request_poll();
-          },
-      .root_uid = options.root_uid,
-      .root_gid = options.root_gid,
-      .may_publish = options.may_publish,
-  };
-  const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
-  if (cache_bytes) {
-    file_system_options.cache_bytes = *cache_bytes / 2;  // The prefetcher has the other half.
-    file_system_options.async_buffer_bytes = 4 * *cache_bytes;
-  }
-  file_system = std::make_unique<FileSystem>(context.volume, std::move(file_system_options));
-  if (cache_bytes) {
-    memory_reserve.emplace(*file_system, kernel_inodes, *cache_bytes);
-  }
-}
+    : WritableMount(context, {.entry_timeout = kUnlimitedCacheTimeout}, std::move(clock)) {}
 
 WriterMount::~WriterMount() {
   unmount_guard_.reset();
@@ -62,7 +34,7 @@ WriterMount::~WriterMount() {
 }
 
 Result<void> WriterMount::start() {
-  fuse_lowlevel_ops operations = make_read_only_operations();
+  fuse_lowlevel_ops operations = make_writable_operations();
   add_entry_handlers(operations);
   add_extended_attribute_handlers(operations);
   add_file_handlers(operations);
@@ -74,7 +46,7 @@ Result<void> WriterMount::start() {
       {.kill_handler =
            [this](pid_t thread_id) { file_system->get_waiting_calls().release_call(thread_id); },
        .needs_syncfs = defers_changes && !options.may_publish,
-       .request_timeout = memory_reserve ? MemoryReserve::kRequestTimeout : 0s}));
+       .request_timeout = get_request_timeout()}));
   if ((defers_changes || queues_write_backs_) && options.may_be_unmounted) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
     session->set_reply_observer([this] { update_unmount_guard(); });
@@ -147,31 +119,12 @@ void WriterMount::record_write_back_status(const FileStatus& status) {
   const bool had_lost_stores = std::exchange(
       kernel_inodes.get_inode(status.inode_id).has_lost_stores, status.is_incomplete());
   if (status.is_incomplete() && !had_lost_stores) {
-    file_system->check_complete_files().map_error(error_handler_);
+    report_incomplete_files();
   }
-}
-
-bool WriterMount::is_incomplete(InodeId inode_id) const {
-  return file_system->get_tree().get_incomplete_ids().contains(inode_id);
 }
 
 bool WriterMount::may_cache_lost_stores(InodeId inode_id) {
   return is_incomplete(inode_id) && kernel_inodes.get_inode(inode_id).has_lost_stores;
-}
-
-void WriterMount::handle_request() {
-  MountBackend::handle_request();
-  is_queue_paused_ = memory_reserve && memory_reserve->is_exhausted();
-  if (is_queue_paused_) {
-    unwatch_requests();
-  }
-}
-
-void WriterMount::poll_memory_reserve() {
-  memory_reserve->refill_reserve(loop);
-  if (is_queue_paused_ && !memory_reserve->is_exhausted()) {
-    is_queue_paused_ = !watch_requests();
-  }
 }
 
 void WriterMount::update_unmount_guard() {
@@ -188,9 +141,7 @@ Time WriterMount::poll() {
     evict_open_files(*this);
   }
   update_unmount_guard();
-  if (memory_reserve) {
-    poll_memory_reserve();
-  }
+  poll_memory_reserve();
   if (append_guard) {
     append_guard->poll();
   }
@@ -246,8 +197,7 @@ Result<void> WriterMount::stop() {
   while (!refused_writes->is_idle()) {
     loop.run_once();
   }
-  is_queue_paused_ = false;
-  const Result<void> result = drain_requests();
+  const Result<void> result = drain_all_requests();
   RAMVOL_RETURN_IF_ERROR(result);
   if (kernel_inodes.get_mapped_inode_count() > 0) {  // A released file has no dirty page.
     RAMVOL_RETURN_IF_ERROR(mapping_result);

@@ -21,16 +21,14 @@
 #include "mount/kernel_workarounds/refused_writes.h"
 #include "mount/kernel_workarounds/size_limiter.h"
 #include "mount/kernel_workarounds/write_back_barrier.h"
-#include "mount/writer/active_reads.h"
-#include "mount/writer/file_clock.h"
+#include "mount/writable/writable_mount.h"
 #include "mount/writer/hole_puncher.h"
 #include "mount/writer/kernel_inodes.h"
-#include "mount/writer/memory_reserve.h"
 #include "mount/writer/unmount_guard.h"
 
 namespace ramvol {
 
-class WriterMount final : public MountBackend {
+class WriterMount final : public WritableMount {
  public:
   // Reads the metadata, which runs the loop.
   static Result<std::unique_ptr<MountBackend>> create(const MountContext& context);
@@ -47,20 +45,17 @@ class WriterMount final : public MountBackend {
 
   // Call it with the status after each write-back. Reports a file that has become incomplete.
   void record_write_back_status(const FileStatus& status);
-  [[nodiscard]] bool is_incomplete(InodeId inode_id) const;
   // Returns whether the kernel's pages can have stores that the volume lacks for good.
   [[nodiscard]] bool may_cache_lost_stores(InodeId inode_id);
 
   KernelInodes kernel_inodes;
   AppliedStatuses applied_statuses;
-  ActiveReads active_reads;
   // Their write under O_SYNC or O_DSYNC is acknowledged, and its FUSE_FSYNC has not arrived yet.
   absl::flat_hash_set<pid_t> synchronous_writer_ids;
   // They got an unconfirmed answer about a file's capabilities, and have changed nothing since.
   absl::flat_hash_set<pid_t> capability_query_thread_ids;
-  std::optional<MemoryReserve> memory_reserve;  // Only under the memory limit of a cgroup.
-  fuse_lowlevel_ops caller_operations{};        // For the requests of all threads but the probes.
-  bool refuses_reads = false;                   // The mount ends, so no page may be cached again.
+  fuse_lowlevel_ops caller_operations{};  // For the requests of all threads but the probes.
+  bool refuses_reads = false;             // The mount ends, so no page may be cached again.
 
   // start() creates these.
   std::unique_ptr<ProbePool> probes;
@@ -80,19 +75,20 @@ class WriterMount final : public MountBackend {
   WriterMount(const MountContext& context, FileClock clock);
 
   Result<void> create_components();
-  void handle_request() override;
-  void poll_memory_reserve();
+  [[nodiscard]] InodeUse get_inode_use(InodeId inode_id) const override {
+    return kernel_inodes.get_use(inode_id);
+  }
+  [[nodiscard]] bool may_have_dirty_pages() const override {
+    return kernel_inodes.get_mapped_inode_count() > 0;
+  }
   void update_unmount_guard();
   // Makes the kernel queue its dirty pages.
   Result<void> save_mapped_stores();
 
-  const std::function<void(const Error&)>& error_handler_;
-  FileClock clock_;
   // FUSE_RELEASE follows the queued write-backs of its file.
   const bool queues_write_backs_ = may_queue_write_backs();
   std::optional<UnmountGuard> unmount_guard_;
   bool has_evicted_pages_ = false;
-  bool is_queue_paused_ = false;  // By the MemoryReserve.
 };
 
 inline WriterMount& get_writer(const FuseRequest& request) {

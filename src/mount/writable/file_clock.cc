@@ -1,4 +1,4 @@
-#include "mount/writer/file_clock.h"
+#include "mount/writable/file_clock.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "mount/writer/memory_reserve.h"
+#include "mount/writable/memory_reserve.h"
 
 #include <malloc.h>
 #include <pthread.h>
@@ -26,8 +26,8 @@ constexpr std::size_t kBaseHeapBytes = 20 * kMiB;
 constexpr Duration kRefillInterval = 1s;
 
 // The mounts of one process share its thread and its heap.
-std::vector<const KernelInodes*>& get_reserving_mounts() {
-  static std::vector<const KernelInodes*> mounts;
+std::vector<const MemoryReserve*>& get_reserving_mounts() {
+  static std::vector<const MemoryReserve*> mounts;
   return mounts;
 }
 
@@ -71,12 +71,12 @@ std::optional<std::size_t> MemoryReserve::select_cache_bytes() {
   return std::clamp<std::size_t>(limit_bytes / 128, 4 * kMiB, 32 * kMiB);
 }
 
-MemoryReserve::MemoryReserve(FileSystem& file_system, const KernelInodes& kernel_inodes,
+MemoryReserve::MemoryReserve(FileSystem& file_system, std::function<bool()> may_have_dirty_pages,
                              std::size_t cache_bytes)
     : file_system_(file_system),
-      kernel_inodes_(kernel_inodes),
+      may_have_dirty_pages_(std::move(may_have_dirty_pages)),
       heap_bytes_(kBaseHeapBytes + cache_bytes) {
-  get_reserving_mounts().push_back(&kernel_inodes);
+  get_reserving_mounts().push_back(this);
   // Every allocation of this thread comes from the heap, which never shrinks.
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, INT_MAX);
@@ -88,7 +88,7 @@ MemoryReserve::MemoryReserve(FileSystem& file_system, const KernelInodes& kernel
       nullptr, [] { next_refill_time = {}; }, [] { prctl(PR_SET_IO_FLUSHER, 0, 0, 0, 0); });
 }
 
-MemoryReserve::~MemoryReserve() { std::erase(get_reserving_mounts(), &kernel_inodes_); }
+MemoryReserve::~MemoryReserve() { std::erase(get_reserving_mounts(), this); }
 
 void MemoryReserve::record_write_back(std::size_t length) {
   unawaited_bytes_ += length;
@@ -110,7 +110,8 @@ void MemoryReserve::refill_reserve(EventLoop& loop) {
   }
   next_refill_time = now + kRefillInterval;
   const CgroupUsage::Sample usage = cgroup_usage_.read_sample();
-  if (std::ranges::any_of(mounts, &KernelInodes::get_mapped_inode_count) &&
+  if (std::ranges::any_of(mounts,
+                          [](const auto* reserve) { return reserve->may_have_dirty_pages_(); }) &&
       (!usage.has_few_dirty_pages || usage.spare_bytes == 0)) {
     return;
   }

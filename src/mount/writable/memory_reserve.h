@@ -7,11 +7,11 @@
 // more pages from the kernel than fit into that memory.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/time.h"
 #include "fs/file_system.h"
-#include "mount/writer/kernel_inodes.h"
 #include "net/event_loop.h"
 #include "os/cgroup_usage.h"
 
@@ -27,7 +27,7 @@ class MemoryReserve {
   static std::optional<std::size_t> select_cache_bytes();
 
   // Changes the settings of malloc and of the calling thread for good.
-  MemoryReserve(FileSystem& file_system, const KernelInodes& kernel_inodes,
+  MemoryReserve(FileSystem& file_system, std::function<bool()> may_have_dirty_pages,
                 std::size_t cache_bytes);
   ~MemoryReserve();
   MemoryReserve(const MemoryReserve&) = delete;
@@ -43,7 +43,7 @@ class MemoryReserve {
 
  private:
   FileSystem& file_system_;
-  const KernelInodes& kernel_inodes_;
+  std::function<bool()> may_have_dirty_pages_;
   CgroupUsage cgroup_usage_;
   std::size_t heap_bytes_;
   std::size_t unawaited_bytes_ = 0;

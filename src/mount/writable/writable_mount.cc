@@ -1,0 +1,72 @@
+#include "mount/writable/writable_mount.h"
+
+#include <utility>
+
+namespace ramvol {
+
+WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts, FileClock clock)
+    : MountBackend(context, timeouts),
+      error_handler_(context.error_handler),
+      clock_(std::move(clock)) {
+  FileSystemOptions file_system_options{
+      .get_time = [this] { return loop.get_time(); },
+      .get_wall_time = [this] { return clock_.get_time(); },
+      .mode = options.mode,
+      .get_inode_use = [this](InodeId inode_id) { return get_inode_use(inode_id); },
+      .update_inode_uses =
+          [this] {
+            session->handle_queued_forgets();
+            loop.request_poll();
+          },
+      .root_uid = options.root_uid,
+      .root_gid = options.root_gid,
+      .may_publish = options.may_publish,
+  };
+  const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
+  if (cache_bytes) {
+    file_system_options.cache_bytes = *cache_bytes / 2;  // The prefetcher has the other half.
+    file_system_options.async_buffer_bytes = 4 * *cache_bytes;
+  }
+  file_system = std::make_unique<FileSystem>(context.volume, std::move(file_system_options));
+  if (cache_bytes) {
+    memory_reserve.emplace(*file_system, [this] { return may_have_dirty_pages(); }, *cache_bytes);
+  }
+}
+
+Result<void> WritableMount::load_metadata() {
+  return run_until_complete(
+      loop, [this](Callback<void> callback) { file_system->load_metadata(std::move(callback)); });
+}
+
+bool WritableMount::is_incomplete(InodeId inode_id) const {
+  return file_system->get_tree().get_incomplete_ids().contains(inode_id);
+}
+
+void WritableMount::report_incomplete_files() const {
+  file_system->check_complete_files().map_error(error_handler_);
+}
+
+void WritableMount::handle_request() {
+  MountBackend::handle_request();
+  is_queue_paused_ = memory_reserve && memory_reserve->is_exhausted();
+  if (is_queue_paused_) {
+    unwatch_requests();
+  }
+}
+
+void WritableMount::poll_memory_reserve() {
+  if (!memory_reserve) {
+    return;
+  }
+  memory_reserve->refill_reserve(loop);
+  if (is_queue_paused_ && !memory_reserve->is_exhausted()) {
+    is_queue_paused_ = !watch_requests();
+  }
+}
+
+Result<void> WritableMount::drain_all_requests() {
+  is_queue_paused_ = false;
+  return drain_requests();
+}
+
+}  // namespace ramvol
