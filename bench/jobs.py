@@ -20,7 +20,7 @@ from suite.ceph import Ceph
 from suite.environment import (WORK_DIRECTORY, BenchmarkError, enter_namespaces, get_program,
                                report_progress)
 from suite.glusterfs import GlusterFs
-from suite.job_definitions import FULL_FILE_COUNT, JOBS, WHOLE_JOBS
+from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT, WHOLE_JOBS, remove_clean_up
 from suite.job_runner import Runner
 from suite.job_table import format_job
 from suite.network import REPLICA_COUNT, Network
@@ -28,8 +28,10 @@ from suite.ramvol_storage import Ramvol
 from suite.samples import Recorder, Systems, bind_new_stack
 from suite.seaweedfs import SeaweedFs, install_seaweedfs
 from suite.storage import Bindfs, FuseProbe, Storage, Tmpfs, create_public_directory
+from suite.toolchain_jobs import TOOLCHAIN_JOBS, install_toolchains
 
 DEFAULT_CPU_COUNT = 4
+JOBS = BASIC_JOBS | TOOLCHAIN_JOBS
 JOB_NAMES = (*JOBS, *CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 
@@ -50,7 +52,8 @@ def parse_arguments() -> argparse.Namespace:
         default="tmpfs,bindfs,probe:write-back,ramvol:write-back",
         help=f"a list of NAME[:OPTION[+OPTION]...]. NAME is ramvol, {', '.join(PEER_NAMES)} or "
              "that of an --other-build, and each OPTION becomes --OPTION of its mount, as in "
-             "ramvol:lease-reads or probe:async+busy-poll (default: %(default)s)")
+             "ramvol:lease-reads or probe:async+busy-poll. ramvol:output and ramvol:cache are "
+             "private directories (default: %(default)s)")
     add("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build",
         help="the build directory of the system ramvol, and of the probe (default: build)")
     add("--other-build", type=parse_build, action="append", default=[], metavar="NAME=DIRECTORY",
@@ -63,6 +66,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--round-trip-us", type=int, default=1500,
         help="the emulated round trip between hosts; with 0, all servers use loopback and the "
              "job's CPUs (default: %(default)s)")
+    add("--no-clean-up", action="store_true",
+        help="a whole job leaves its tree, instead of only its archive")
     add("--no-local-node", action="store_true", help="the job's host runs no server")
     add("--hosts", type=lambda text: [socket.gethostbyname(name) for name in text.split(",")],
         help="use separate machines: the job's, then the 2 others (3 with --no-local-node). "
@@ -78,6 +83,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--json", type=Path, help="also write every sample to this file")
     arguments = parser.parse_args()
     arguments.builds = {"ramvol": arguments.build.resolve(), **dict(arguments.other_build)}
+    arguments.tools_directory = arguments.builds["ramvol"] / "toolchains"
     arguments.host_count = REPLICA_COUNT + arguments.no_local_node
     for name in arguments.jobs:
         if name not in JOB_NAMES:
@@ -134,6 +140,8 @@ def prepare_job(arguments: argparse.Namespace, runner: Runner, storage: dict[str
                 job_name: str, stack: contextlib.ExitStack) -> Systems:
     inputs = create_public_directory(stack)
     job = JOBS[job_name](inputs, arguments.files)
+    if arguments.no_clean_up:
+        job = remove_clean_up(job)
     systems = {}
     for system in arguments.systems:
         name, _, options = system.partition(":")
@@ -157,7 +165,8 @@ def run_jobs(arguments: argparse.Namespace, stack: contextlib.ExitStack,
     network = create_network(arguments, stack, other_cpus)
     storage = start_storage(arguments, stack, network)
     report_progress(f"measured round trip: {network.measure_round_trip_us():.0f} us")
-    runner = Runner(network, arguments.busy, not arguments.no_root, arguments.trace)
+    runner = Runner(network, arguments.busy, not arguments.no_root, arguments.trace,
+                    arguments.tools_directory)
     recorder = Recorder(arguments.runs, arguments.json)
     clients = {name: item.client for name, item in storage.items() if isinstance(item, Ramvol)}
     cache_settings = CacheSettings(network, clients, arguments.cache_files)
@@ -175,6 +184,7 @@ def main() -> int:
     other_cpus = sorted(os.sched_getaffinity(0) - set(arguments.cpus))[:DEFAULT_CPU_COUNT]
     if "seaweedfs" in list_storage_names(arguments):
         install_seaweedfs(arguments.builds["ramvol"])
+    install_toolchains(arguments.jobs, arguments.tools_directory)
     enter_namespaces(arguments.cpus, has_private_network=not arguments.hosts)
     os.umask(0o022)
     os.environ["TMPDIR"] = str(WORK_DIRECTORY)

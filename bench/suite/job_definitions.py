@@ -1,13 +1,14 @@
 """The whole jobs and the transfers: their steps, and how their results are checked."""
 
+import dataclasses
 import functools
+import hashlib
 import io
 import math
 import os
 import sys
 import tarfile
 from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
 
 from suite import job_inputs
@@ -16,6 +17,8 @@ from suite.job_inputs import Files, TextGenerator, add_prefix
 
 FULL_FILE_COUNT = 2500
 LARGE_FILE_BYTES = 500_000_000
+UNPACKED_FILE_COUNT = 50_000
+MEDIAN_UNPACKED_FILE_BYTES = 7200  # The mean is 20 KB.
 READ_TREE_SCRIPT = "find . -type f -exec cksum {} +"
 # $IS_LENIENT is the command true or false. On GlusterFS and CephFS, tar reports that files changed
 # while it read them. On SeaweedFS, rm can leave a directory that is not empty.
@@ -25,7 +28,7 @@ mv artifact.tmp artifact.tar.gz"""
 CLEAN_SCRIPT = "find . -mindepth 1 -maxdepth 1 ! -name '*.gz' -exec rm -rf {} + || $IS_LENIENT"
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Job:
     """Every script runs in the volume's root, and finds its inputs in $INPUTS."""
 
@@ -34,9 +37,23 @@ class Job:
     # If set, the steps only read, through a new mount, what this untimed script wrote.
     setup_script: str = ""
     is_sealed: bool = False
+    # If set, the steps start from what this untimed script wrote, through a new mount.
+    warm_up_script: str = ""
     # If set, this untimed script prints the job's output instead, through a new mount.
     output_script: str = ""
+    is_sealed_for_output: bool = False  # A live volume's reader is too slow for a large tree.
     transferred_bytes: int = 0  # For the plain TCP reference.
+
+
+def remove_clean_up(job: Job) -> Job:
+    """The job then leaves its whole tree, and all of that must be saved."""
+    if "clean" not in job.steps:
+        return job
+    # tar compares the saved files with the archive, whose contents are checked.
+    return dataclasses.replace(
+        job, steps={name: script for name, script in job.steps.items() if name != "clean"},
+        output_script="tar -df artifact.tar.gz >&2 || $IS_LENIENT; cat artifact.tar.gz",
+        is_sealed_for_output=True)
 
 
 def check_archive(expected_files: Files, output: bytes) -> None:
@@ -156,13 +173,33 @@ def create_large_transfer(inputs: Path, file_count: int, is_read: bool) -> Job:
                transferred_bytes=LARGE_FILE_BYTES)
 
 
+def create_unpacking(inputs: Path, file_count: int, process_count: int) -> Job:
+    """Each process unpacks an uncompressed archive of its share of the files."""
+    generator = TextGenerator()
+    count = scale_count(UNPACKED_FILE_COUNT // process_count, file_count)
+    expected = []
+    for part in range(process_count):
+        files = {f"part_{part}/{job_inputs.get_tree_path(index)}":
+                 generator.generate_text(MEDIAN_UNPACKED_FILE_BYTES).encode()
+                 for index in range(count)}
+        job_inputs.write_archive(inputs / f"{part}.tar", files)
+        expected += [f"{hashlib.md5(contents).hexdigest()}  ./{path}"
+                     for path, contents in files.items()]
+    return Job({"unpack": 'ls "$INPUTS"/*.tar | xargs -P 0 -n 1 tar --no-same-owner -xf'},
+               functools.partial(check_lines, "\n".join(expected)),
+               output_script="find . -type f -exec md5sum {} +", is_sealed_for_output=True,
+               transferred_bytes=sum(path.stat().st_size for path in inputs.glob("*.tar")))
+
+
 WHOLE_JOBS = ("cxx", "node", "python")
 # Each generates its inputs in an empty directory. The count of files is that of the tree reads,
 # and scales the whole jobs.
-JOBS: dict[str, Callable[[Path, int], Job]] = {
+BASIC_JOBS: dict[str, Callable[[Path, int], Job]] = {
     "cxx": create_cxx_job,
     "node": create_node_job,
     "python": create_python_job,
+    "unpack": functools.partial(create_unpacking, process_count=1),
+    "unpack-parallel": functools.partial(create_unpacking, process_count=4),
     "read-sealed": functools.partial(create_tree_read, is_sealed=True),
     "read-sparse": functools.partial(create_tree_read, is_sealed=True, stride=100),
     "read-unsealed": functools.partial(create_tree_read, is_sealed=False),

@@ -95,7 +95,8 @@ def add_prefix(directory: str, files: Files) -> Files:
 
 
 def write_archive(path: Path, files: Files) -> None:
-    with tarfile.open(path, "w:gz", compresslevel=1) as archive:
+    with (tarfile.open(path, "w") if path.suffix == ".tar"
+          else tarfile.open(path, "w:gz", compresslevel=1)) as archive:
         for name, contents in files.items():
             member = tarfile.TarInfo(name)
             member.size, member.mtime = len(contents), 1_700_000_000

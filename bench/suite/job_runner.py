@@ -54,13 +54,14 @@ class Runner:
     is_busy: bool
     has_root: bool
     is_traced: bool
+    tools_directory: Path
 
     def take_sample(self, job: Job, inputs: Path, storage: Storage, options: list[str],
                     stack: contextlib.ExitStack) -> Sample:
         self.network.update_round_trip()
         volume = storage.create_volume(stack, options)
-        if job.setup_script:
-            self._run_untimed(job.setup_script, inputs, volume, is_read_only=False)
+        if script := job.setup_script or job.warm_up_script:
+            self._run_untimed(script, inputs, volume, is_read_only=False)
         if job.is_sealed:
             volume.seal()
         records = create_public_directory(stack)
@@ -69,6 +70,8 @@ class Runner:
             if self.is_traced:
                 fuse_trace.start_recording(run_stack, records / "trace")
             sample, step_times = self._run_timed(job, inputs, storage, access, records)
+        if job.is_sealed_for_output:
+            volume.seal()
         job.check_output(self._run_untimed(job.output_script, inputs, volume, is_read_only=True)
                          if job.output_script else (records / "output").read_bytes())
         sample["round_trip_us"] = self.network.round_trip_us
@@ -88,13 +91,15 @@ class Runner:
         (records / "job.sh").write_text(PROLOGUE + script + EPILOGUE)
         run_command(*(access.command_prefix or self._build_user_prefix()), "env", "-i",
                     "PATH=/usr/local/bin:/usr/bin:/bin", f"HOME={records}", f"TMPDIR={records}",
-                    f"INPUTS={inputs}", f"IS_LENIENT={str(access.is_lenient).lower()}",
+                    f"INPUTS={inputs}", f"TOOLS={self.tools_directory}",
+                    f"IS_LENIENT={str(access.is_lenient).lower()}",
                     "bash", "-e", "-o", "pipefail", "job.sh", access.path, records, cwd=records)
 
     def _run_untimed(self, script: str, inputs: Path, volume: Volume, is_read_only: bool) -> bytes:
         with contextlib.ExitStack() as stack:
             records = create_public_directory(stack)
-            self._run_script(script, inputs, volume.open(stack, is_read_only), records)
+            access = volume.open_remotely(stack) if is_read_only else volume.open(stack, False)
+            self._run_script(script, inputs, access, records)
             output = (records / "output").read_bytes()
         return output
 

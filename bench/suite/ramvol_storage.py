@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from suite.network import REPLICA_COUNT, Network
 from suite.storage import Access, Storage, Volume, create_public_directory
 
 FIRST_PORT = 7400
-SEGMENT_OPTIONS = ("--segment-size", "6GiB")
+PRIVATE_KINDS = ("output", "cache")
+SEGMENT_OPTIONS = ("--segment-size", "16GiB")
 # Each clone reserves its whole size, and stores little.
 CLONE_SEGMENT_OPTIONS = ("--segment-size", "512GiB", "--allow-overcommit")
 
@@ -44,6 +46,7 @@ class Ramvol(Storage):
                 *(CLONE_SEGMENT_OPTIONS if has_clones else SEGMENT_OPTIONS))
         if not network.is_job_machine():
             return
+        self._remote_prefix = network.hosts[-1].command_prefix
         job_secret = write_secret(directory / "job-secret", network.secret, self._job_user_id)
         config_path = directory / "client.toml"
         config_path.write_text(f'seeds = {seeds}\nsecret_file = "{job_secret}"\n'
@@ -56,10 +59,19 @@ class Ramvol(Storage):
                    "all nodes had joined")
 
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
+        """The options `output` and `cache` select a private directory instead of a volume."""
         name = self.client.generate_volume_name()
-        stack.callback(self._delete_volume, name)
-        flags = [f"--{option}" for option in options if option != "default"]
-        return RamvolVolume(self.client, name, flags, self._job_user_id)
+        kind = next((option for option in options if option in PRIVATE_KINDS), "volume")
+        stack.callback(self._delete_cache if kind == "cache" else self._delete_volume, name)
+        flags = [f"--{option}" for option in options if option not in ("default", *PRIVATE_KINDS)]
+        path = create_directory(stack)
+        os.chown(path, self._job_user_id, self._job_user_id)
+        return RamvolVolume(self.client, kind, name, path, flags, self._job_user_id,
+                            self._remote_prefix)
+
+    def _delete_cache(self, key: str) -> None:
+        if any(cache["key"] == key for cache in self.client.read_report("cache", "list")):
+            self.client.run_ramvol("cache", "delete", key)
 
     def _delete_volume(self, name: str) -> None:
         if any(volume["name"] == name for volume in self.client.read_report("volume", "list")):
@@ -71,17 +83,28 @@ class RamvolVolume(Volume):
     """The first writable `ramvol run` creates it."""
 
     client: Client
+    kind: str  # The option of `ramvol run` that mounts it for writing, without dashes.
     name: str
+    path: Path  # The same for every mount, because the caches of some tools depend on it.
     writer_flags: list[str]
     user_id: int
+    remote_prefix: Sequence[str]  # Runs a command on another emulated host.
 
     def open(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
-        path = create_directory(stack)
-        os.chown(path, self.user_id, self.user_id)
-        arguments = ([f"{self.name}:{path}:ro"] if is_read_only
-                     else [f"{self.name}:{path}", *self.writer_flags])
-        return Access(path, [*build_user_prefix(self.user_id),
-                             *self.client.build_command("run", "--volume", *arguments, "--")])
+        mount = f"{self.name}:{self.path}"
+        if not is_read_only:
+            arguments = [f"--{self.kind}", mount, *self.writer_flags]
+        elif self.kind == "cache":
+            arguments = ["--cache", f"{mount}:no-save"]
+        else:
+            arguments = ["--volume", f"{mount}:ro"]
+        return Access(self.path, [*build_user_prefix(self.user_id),
+                                  *self.client.build_command("run", *arguments, "--")])
+
+    def open_remotely(self, stack: contextlib.ExitStack) -> Access:
+        return Access(self.path,
+                      [*self.remote_prefix, *self.open(stack, is_read_only=True).command_prefix])
 
     def seal(self) -> None:
-        self.client.run_ramvol("volume", "seal", self.name)
+        if self.kind not in PRIVATE_KINDS:
+            self.client.run_ramvol("volume", "seal", self.name)

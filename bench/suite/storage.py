@@ -27,6 +27,10 @@ class Volume:
         """Where the system has them, each call uses a new mount."""
         raise NotImplementedError
 
+    def open_remotely(self, stack: contextlib.ExitStack) -> Access:
+        """Open for reading. Where the system allows it, another host than the job's does."""
+        return self.open(stack, is_read_only=True)
+
     def seal(self) -> None:
         """Only ramvol has this state."""
 
@@ -110,7 +114,7 @@ class DirectoryVolume(Volume):
         stack.callback(mount.unmount)
         path = mount.path / self.name
         if not is_read_only:
-            path.mkdir()
+            path.mkdir(exist_ok=True)
             path.chmod(0o777)
         return Access(path, mount_pid=mount.process.pid, is_lenient=True)
 
