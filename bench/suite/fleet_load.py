@@ -15,7 +15,7 @@ from suite.cluster import Client
 from suite.environment import BenchmarkError, create_directory, wait_until
 from suite.fleet_machine import FIRST_PORT, Machine
 from suite.fleet_plan import COORDINATOR_INDEX, HISTORY_PREFIX, JsonObject, Layout, sleep_until
-from suite.job_definitions import FULL_FILE_COUNT, JOBS
+from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT
 from suite.job_runner import Runner
 from suite.network import REPLICA_COUNT, create_loopback_network
 from suite.ramvol_storage import RamvolVolume
@@ -117,18 +117,19 @@ class JobStorage(Storage):
         self._name = name
 
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
-        return RamvolVolume(self._client, self._name,
-                            ["--async", "--size", JOB_VOLUME_SIZE, "--ttl", "30s"], user_id=0)
+        return RamvolVolume(self._client, "volume", self._name, create_public_directory(stack),
+                            ["--async", "--size", JOB_VOLUME_SIZE, "--ttl", "30s"], user_id=0,
+                            remote_prefix=())
 
 
 def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
     """One job at a time. It also fails if its artifact is wrong, or its volume's deletion fails."""
     records: list[JsonObject] = []
     runner = Runner(create_loopback_network(1, sorted(os.sched_getaffinity(0))), is_busy=False,
-                    has_root=True, is_traced=False)
+                    has_root=True, is_traced=False, tools_directory=Path())
     with contextlib.ExitStack() as input_stack:
         inputs = {name: create_public_directory(input_stack) for name in machine.arguments.jobs}
-        jobs = [(name, JOBS[name](directory, FULL_FILE_COUNT))
+        jobs = [(name, BASIC_JOBS[name](directory, FULL_FILE_COUNT))
                 for name, directory in inputs.items()]
         sleep_until(machine.phases[2].start_time)
         for name, job in itertools.islice(itertools.cycle(jobs), machine.index, None):
