@@ -4,16 +4,24 @@
 
 namespace ramvol::net {
 
+std::byte* ByteQueue::append_contiguous(std::size_t byte_count) {
+  const std::size_t offset = (front_offset_ + size_) % BufferPool::kBufferBytes;
+  if (byte_count == 0 || offset + byte_count > BufferPool::kBufferBytes) {
+    return nullptr;
+  }
+  if (offset == 0) {
+    buffers_.push_back(pool_.acquire_buffer());
+  }
+  size_ += byte_count;
+  return &buffers_.back()[offset];
+}
+
 void ByteQueue::append_bytes(Bytes bytes) {
   while (!bytes.empty()) {
     const std::size_t offset = (front_offset_ + size_) % BufferPool::kBufferBytes;
-    if (offset == 0) {
-      buffers_.push_back(pool_.acquire_buffer());
-    }
     const std::size_t byte_count = std::min(bytes.size(), BufferPool::kBufferBytes - offset);
-    std::memcpy(&buffers_.back()[offset], bytes.data(), byte_count);
+    std::memcpy(append_contiguous(byte_count), bytes.data(), byte_count);
     bytes = bytes.subspan(byte_count);
-    size_ += byte_count;
   }
 }
 

@@ -23,6 +23,9 @@ class ByteQueue {
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
 
   void append_bytes(Bytes bytes);
+  // Appends `byte_count` bytes, which the caller must then write. Returns null, and appends
+  // nothing, if they would span two buffers.
+  [[nodiscard]] std::byte* append_contiguous(std::size_t byte_count);
 
   // Returns a contiguous prefix, which is empty only if the queue is.
   [[nodiscard]] Bytes get_front() const;

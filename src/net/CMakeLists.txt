@@ -1,1 +1,5 @@
-ramvol_add_library(net ramvol_auth ramvol_os OpenSSL::SSL)
+ramvol_add_library(net ramvol_auth ramvol_os OpenSSL::SSL absl::strings)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  find_library(ipsec_mb_library IPSec_MB REQUIRED)
+  target_link_libraries(ramvol_net PRIVATE ${ipsec_mb_library})
+endif()

@@ -350,12 +350,7 @@ void Connection::send_staged_parts() {
       parts = skip_bytes(parts, send_parts(parts.first(part_count)));
       continue;
     }
-    const Result<std::size_t> byte_count = protocol_.encode_output(parts, kEncodeSliceBytes);
-    if (!byte_count) {
-      fail_with_error(byte_count.error());
-      return;
-    }
-    parts = skip_bytes(parts, *byte_count);
+    parts = skip_bytes(parts, protocol_.encode_output(parts, kEncodeSliceBytes));
     if (!is_blocked_) {
       send_queued_output();
     }

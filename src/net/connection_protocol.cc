@@ -16,8 +16,8 @@ ConnectionProtocol::ConnectionProtocol(BufferPool& pool, Hello hello, const Cred
     hello.subject = get_value(compute_key_id(credential.key));
   }
   if (hello.transport_kind == TransportKind::kTls) {
-    start_result_ = TlsSession::check_availability().map(
-        [&] { tls_session_ = std::make_unique<TlsSession>(hello, credential, output_); });
+    start_result_ = TlsHandshake::check_availability().map(
+        [&] { tls_handshake_ = std::make_unique<TlsHandshake>(hello, credential, output_); });
   } else {
     plaintext_handshake_ = make_initiator_handshake(hello, credential, output_);
   }
@@ -29,18 +29,18 @@ ConnectionProtocol::ConnectionProtocol(BufferPool& pool, const AcceptPolicy& pol
     : output_(pool), held_frames_(pool), accept_policy_(policy) {}
 
 Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
-  if (!tls_session_ && !plaintext_handshake_) {  // The first byte selects it.
+  if (!tls_handshake_ && !plaintext_handshake_) {  // The first byte selects it.
     if (input.empty()) {
       return {};
     }
     if (input.front() == kTlsHandshakeRecordType && !accept_policy_->is_unix_socket) {
-      RAMVOL_RETURN_IF_ERROR(TlsSession::check_availability());
-      tls_session_ = std::make_unique<TlsSession>(*accept_policy_, output_);
+      RAMVOL_RETURN_IF_ERROR(TlsHandshake::check_availability());
+      tls_handshake_ = std::make_unique<TlsHandshake>(*accept_policy_, output_);
     } else {
       plaintext_handshake_ = make_acceptor_handshake(*accept_policy_, output_);
     }
   }
-  Handshake& handshake = tls_session_ ? *tls_session_ : *plaintext_handshake_;
+  Handshake& handshake = tls_handshake_ ? *tls_handshake_ : *plaintext_handshake_;
   const std::size_t input_bytes = input.size();
   const Result<std::optional<Principal>> principal = handshake.advance_handshake(input);
   RAMVOL_RETURN_IF_ERROR(principal);
@@ -54,35 +54,38 @@ Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
     return {};
   }
   uses_shared_memory_ = handshake.uses_shared_memory();
+  if (tls_handshake_) {
+    tls_records_ = std::make_unique<TlsRecordLayer>(tls_handshake_->get_secrets(), output_);
+  }
   if (const std::optional<Key> binding = handshake.get_proof_binding()) {
-    RAMVOL_RETURN_IF_ERROR(start_node_proof(*binding));
+    start_node_proof(*binding);
   }
   plaintext_handshake_.reset();
+  tls_handshake_.reset();
   accept_policy_.reset();
-  return release_held_frames();
+  release_held_frames();
+  return {};
 }
 
 // The initiator does not wait for the proof before it sends. Only a holder of its own token, who
 // has the same access, can read those frames.
-Result<void> ConnectionProtocol::start_node_proof(const Key& binding) {
+void ConnectionProtocol::start_node_proof(const Key& binding) {
   if (expected_proof_) {
     expected_proof_->binding = binding;
-    return {};
+    return;
   }
   const NodeProof proof = create_node_proof(
       principal_->ticket.empty() ? accept_policy_->secret : accept_policy_->token_key->key,
       binding);
   const iovec part = to_iovec(get_record_bytes(proof));
-  return encode_output({&part, 1}).map([](std::size_t) {});
+  encode_output({&part, 1});
 }
 
-Result<void> ConnectionProtocol::release_held_frames() {
+void ConnectionProtocol::release_held_frames() {
   while (!held_frames_.is_empty()) {
     const iovec front = to_iovec(held_frames_.get_front());
-    RAMVOL_RETURN_IF_ERROR(encode_output({&front, 1}));
-    held_frames_.consume_front(front.iov_len);
+    held_frames_.consume_front(encode_output({&front, 1}));
   }
-  return {};
 }
 
 Result<std::size_t> ConnectionProtocol::decode_input(Bytes& input, MutableBytes output) {
@@ -103,8 +106,8 @@ Result<std::size_t> ConnectionProtocol::decode_input(Bytes& input, MutableBytes 
 }
 
 Result<std::size_t> ConnectionProtocol::decode_bytes(Bytes& input, MutableBytes output) {
-  if (tls_session_) {
-    return tls_session_->decrypt_input(input, output);
+  if (tls_records_) {
+    return tls_records_->decrypt_input(input, output);
   }
   const std::size_t byte_count = std::min(input.size(), output.size());
   std::copy_n(input.begin(), byte_count, output.begin());
@@ -112,23 +115,16 @@ Result<std::size_t> ConnectionProtocol::decode_bytes(Bytes& input, MutableBytes 
   return byte_count;
 }
 
-Result<std::size_t> ConnectionProtocol::encode_output(std::span<const iovec> parts,
-                                                      std::size_t max_bytes) {
-  const bool is_encrypted = principal_ && tls_session_;
-  TlsSession::RecordBuffer record;
+std::size_t ConnectionProtocol::encode_output(std::span<const iovec> parts, std::size_t max_bytes) {
+  if (tls_records_) {
+    return tls_records_->encrypt_parts(parts, max_bytes);
+  }
   std::size_t total_bytes = 0;
   for (auto part = parts.begin(); part != parts.end() && total_bytes < max_bytes; ++part) {
     const Bytes bytes =
         get_part_bytes(*part).first(std::min(part->iov_len, max_bytes - total_bytes));
     total_bytes += bytes.size();
-    if (is_encrypted) {
-      RAMVOL_RETURN_IF_ERROR(tls_session_->encrypt_bytes(bytes, record));
-    } else {
-      (principal_ ? output_ : held_frames_).append_bytes(bytes);
-    }
-  }
-  if (is_encrypted) {
-    RAMVOL_RETURN_IF_ERROR(tls_session_->finish_record(record));
+    (principal_ ? output_ : held_frames_).append_bytes(bytes);
   }
   return total_bytes;
 }

@@ -6,7 +6,7 @@
 
 #include "auth/handshake.h"
 #include "auth/node_proof.h"
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 
 namespace ramvol::net {
 
@@ -27,7 +27,7 @@ class ConnectionProtocol {
   void replace_principal(const Principal& principal) { principal_ = principal; }
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
   [[nodiscard]] bool is_transparent() const {
-    return principal_ && !tls_session_ && !expected_proof_;
+    return principal_ && !tls_records_ && !expected_proof_;
   }
 
   // See Handshake. An acceptor keeps its answer once get_principal() is set.
@@ -46,7 +46,7 @@ class ConnectionProtocol {
 
   // Copies or encrypts up to `max_bytes` of frames into the output, and returns how many it took.
   // They are held back until the peer is authenticated.
-  Result<std::size_t> encode_output(std::span<const iovec> parts, std::size_t max_bytes = SIZE_MAX);
+  std::size_t encode_output(std::span<const iovec> parts, std::size_t max_bytes = SIZE_MAX);
 
   // The bytes that the socket must send next.
   ByteQueue& get_output() { return output_; }
@@ -62,8 +62,8 @@ class ConnectionProtocol {
     std::size_t received_bytes = 0;
   };
 
-  Result<void> start_node_proof(const Key& binding);
-  Result<void> release_held_frames();
+  void start_node_proof(const Key& binding);
+  void release_held_frames();
   Result<std::size_t> decode_bytes(Bytes& input, MutableBytes output);
 
   ByteQueue output_;
@@ -71,7 +71,8 @@ class ConnectionProtocol {
   std::optional<AcceptPolicy> accept_policy_;  // Until the end of the handshake.
   std::unique_ptr<ExpectedProof> expected_proof_;
   std::unique_ptr<Handshake> plaintext_handshake_;
-  std::unique_ptr<TlsSession> tls_session_;
+  std::unique_ptr<TlsHandshake> tls_handshake_;
+  std::unique_ptr<TlsRecordLayer> tls_records_;  // Replaces tls_handshake_ at its end.
   Result<void> start_result_;
   std::size_t handshake_bytes_ = 0;
   std::optional<Principal> principal_;

@@ -150,7 +150,7 @@ TEST_P(TlsProtocolTest, UpdatesItsKeyAfterTheRecordLimit) {
   ASSERT_TRUE(deliver_bytes(acceptor, exchange_flights(acceptor).second));
   const iovec part = to_iovec(to_bytes("x"));
   std::map<std::size_t, std::size_t> write_counts;  // By the size of the output.
-  for (std::size_t index = 0; index < TlsSession::kMaxRecordsPerKey + 1; ++index) {
+  for (std::size_t index = 0; index < TlsRecordLayer::kMaxRecordsPerKey + 1; ++index) {
     ASSERT_TRUE(initiator_.encode_output({&part, 1}));
     const std::string output = take_output(initiator_);
     ++write_counts[output.size()];

@@ -51,7 +51,7 @@ class NodeProofTransport : public testing::TestWithParam<TransportKind> {
                               credential);
     ConnectionProtocol node(pool, AcceptPolicy{.secret = secret_, .node_address = address});
     const iovec frame = to_iovec(to_bytes(std::string_view("frame")));
-    RAMVOL_RETURN_IF_ERROR(node.encode_output({&frame, 1}));
+    node.encode_output({&frame, 1});
     std::string frames;
     while (!holder.get_output().is_empty()) {
       RAMVOL_RETURN_IF_ERROR(pass_single_bytes(holder, node, frames));

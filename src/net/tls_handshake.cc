@@ -1,5 +1,6 @@
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -29,7 +30,7 @@ tl::unexpected<Error> make_unavailable_error(const std::string& cause) {
 
 }  // namespace
 
-struct TlsSession::Callbacks {
+struct TlsHandshake::Callbacks {
   struct SharedState {
     Result<SSL_CTX*> context;
     BIO_METHOD* bio_method;
@@ -50,10 +51,11 @@ struct TlsSession::Callbacks {
       SSL_CTX_free(context);
       return make_unavailable_error(take_openssl_error());
     }
-    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_num_tickets(context, 0);  // So the record layer starts at the first record.
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_keylog_callback(context, store_secret);
     SSL_CTX_set_psk_use_session_callback(context, offer_psk);
     SSL_CTX_set_psk_find_session_callback(context, find_psk);
     return context;
@@ -71,7 +73,7 @@ struct TlsSession::Callbacks {
   }
 
   static int read_input(BIO* bio, char* data, std::size_t size, std::size_t* read_bytes) {
-    Bytes* input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+    Bytes* input = static_cast<TlsHandshake*>(BIO_get_data(bio))->input_;
     BIO_clear_retry_flags(bio);
     if (input == nullptr || input->empty()) {
       *read_bytes = 0;
@@ -85,13 +87,28 @@ struct TlsSession::Callbacks {
 
   static int write_output(BIO* bio, const char* data, std::size_t size,
                           std::size_t* written_bytes) {
-    auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+    auto& session = *static_cast<TlsHandshake*>(BIO_get_data(bio));
     session.output_.append_bytes(to_bytes(std::string_view(data, size)));
     *written_bytes = size;
     return 1;
   }
 
-  static SSL_SESSION* create_psk(const TlsSession& session) {
+  // `line` is a label, the client's random value and a secret, in the format of SSLKEYLOGFILE.
+  static void store_secret(const SSL* ssl, const char* line) {
+    auto& session = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+    const std::string_view text(line);
+    const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (is_clients || text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
+      const std::string bytes = absl::HexStringToBytes(line + text.rfind(' ') + 1);
+      RAMVOL_CHECK(bytes.size() == sizeof(Key));
+      const bool is_incoming = is_clients == session.policy_.has_value();
+      (is_incoming ? session.secrets_.incoming : session.secrets_.outgoing) =
+          load_record<Key>(to_bytes(bytes));
+      ++session.secret_count_;
+    }
+  }
+
+  static SSL_SESSION* create_psk(const TlsHandshake& session) {
     const Key key =
         compute_hmac(session.credential_.key, "tls", {get_record_bytes(session.hello_)});
     SSL_SESSION* psk = SSL_SESSION_new();
@@ -106,7 +123,7 @@ struct TlsSession::Callbacks {
 
   static int offer_psk(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
                        std::size_t* identity_bytes, SSL_SESSION** psk) {
-    const auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    const auto& session = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
     *identity = reinterpret_cast<const unsigned char*>(session.psk_identity_.data());
     *identity_bytes = session.psk_identity_.size();
     *psk = create_psk(session);
@@ -117,7 +134,7 @@ struct TlsSession::Callbacks {
   // credential_ is the one that the handshake verifies.
   static int find_psk(SSL* ssl, const unsigned char* identity, std::size_t identity_bytes,
                       SSL_SESSION** psk) {
-    auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    auto& session = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
     Bytes ticket = std::as_bytes(std::span(identity, identity_bytes));
     const auto hello = consume_record<Hello>(ticket);
     if (!hello) {
@@ -140,11 +157,11 @@ struct TlsSession::Callbacks {
   }
 };
 
-Result<void> TlsSession::check_availability() {
+Result<void> TlsHandshake::check_availability() {
   return Callbacks::get_shared_state().context.map([](SSL_CTX* /*context*/) {});
 }
 
-TlsSession::TlsSession(ByteQueue& output)
+TlsHandshake::TlsHandshake(ByteQueue& output)
     : output_(output), ssl_(SSL_new(Callbacks::get_shared_state().context.value())) {
   BIO* bio = BIO_new(Callbacks::get_shared_state().bio_method);
   RAMVOL_CHECK(ssl_ != nullptr && bio != nullptr);
@@ -154,8 +171,8 @@ TlsSession::TlsSession(ByteQueue& output)
   SSL_set_app_data(ssl_, this);
 }
 
-TlsSession::TlsSession(const Hello& hello, const Credential& credential, ByteQueue& output)
-    : TlsSession(output) {
+TlsHandshake::TlsHandshake(const Hello& hello, const Credential& credential, ByteQueue& output)
+    : TlsHandshake(output) {
   hello_ = hello;
   credential_ = credential;
   psk_identity_ =
@@ -164,20 +181,21 @@ TlsSession::TlsSession(const Hello& hello, const Credential& credential, ByteQue
   SSL_set_connect_state(ssl_);
 }
 
-TlsSession::TlsSession(const AcceptPolicy& policy, ByteQueue& output) : TlsSession(output) {
+TlsHandshake::TlsHandshake(const AcceptPolicy& policy, ByteQueue& output) : TlsHandshake(output) {
   policy_ = policy;
   SSL_set_accept_state(ssl_);
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+TlsHandshake::~TlsHandshake() { SSL_free(ssl_); }
 
-Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
+Result<std::optional<Principal>> TlsHandshake::advance_handshake(Bytes& input) {
   ERR_clear_error();
   const bool has_input = !input.empty();
   input_ = &input;
   const int status = SSL_do_handshake(ssl_);
   input_ = nullptr;
   if (status == 1 && SSL_session_reused(ssl_) == 1) {
+    RAMVOL_CHECK(secret_count_ == 2, "secret_count={}", secret_count_);
     return credential_.principal;
   }
   if (SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) {
@@ -195,7 +213,7 @@ Result<std::optional<Principal>> TlsSession::advance_handshake(Bytes& input) {
                     kKeyMismatchMessage, hello_.node_address, cause);
 }
 
-std::optional<Key> TlsSession::get_proof_binding() const {
+std::optional<Key> TlsHandshake::get_proof_binding() const {
   constexpr std::string_view kLabel = "EXPORTER-ramvol-node-proof";
   if (hello_.version != kNodeProofVersion) {
     return std::nullopt;
@@ -205,61 +223,6 @@ std::optional<Key> TlsSession::get_proof_binding() const {
                                           binding.size(), kLabel.data(), kLabel.size(), nullptr, 0,
                                           /*use_context=*/0) == 1);
   return binding;
-}
-
-Result<void> TlsSession::write_records(Bytes plaintext) {
-  if (plaintext.empty()) {
-    return {};
-  }
-  const std::size_t record_count = divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
-  const bool needs_new_key = key_record_count_ + record_count > kMaxRecordsPerKey;
-  key_record_count_ = (needs_new_key ? 0 : key_record_count_) + record_count;
-  std::size_t written_bytes = 0;
-  if ((needs_new_key && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
-      SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_bytes) != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "TLS write failed: {}", take_openssl_error());
-  }
-  return {};
-}
-
-Result<void> TlsSession::encrypt_bytes(Bytes plaintext, RecordBuffer& record) {
-  while (!plaintext.empty()) {
-    std::size_t byte_count = plaintext.size() - plaintext.size() % record.data.size();
-    if (record.size == 0 && byte_count > 0) {
-      RAMVOL_RETURN_IF_ERROR(write_records(plaintext.first(byte_count)));
-    } else {
-      byte_count = std::min(plaintext.size(), record.data.size() - record.size);
-      std::memcpy(&record.data[record.size], plaintext.data(), byte_count);
-      record.size += byte_count;
-    }
-    plaintext = plaintext.subspan(byte_count);
-    if (record.size == record.data.size()) {
-      RAMVOL_RETURN_IF_ERROR(finish_record(record));
-    }
-  }
-  return {};
-}
-
-Result<void> TlsSession::finish_record(RecordBuffer& record) {
-  return write_records(Bytes(record.data).first(std::exchange(record.size, 0)));
-}
-
-Result<std::size_t> TlsSession::decrypt_input(Bytes& input, MutableBytes plaintext) {
-  if (input.empty() && SSL_pending(ssl_) == 0) {
-    return 0;
-  }
-  input_ = &input;
-  std::size_t read_bytes = 0;
-  const int status = SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &read_bytes);
-  input_ = nullptr;
-  if (status == 1) {
-    return read_bytes;
-  }
-  // SSL_get_error() would misreport an unrelated entry in this thread's error queue.
-  if (SSL_want_read(ssl_) && input.empty()) {
-    return 0;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "TLS read failed: {}", take_openssl_error());
 }
 
 }  // namespace ramvol::net

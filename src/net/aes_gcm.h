@@ -1,0 +1,36 @@
+// AES-128-GCM under one key, from scattered input. Not thread-safe.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace ramvol::net {
+
+class AesGcm {
+ public:
+  using CipherKey = std::array<std::byte, 16>;
+  using Nonce = std::array<std::byte, 12>;
+  static constexpr std::size_t kTagBytes = 16;
+
+  virtual ~AesGcm() = default;
+
+  // Writes the ciphertext of the concatenated `parts` to `output`, followed by the tag.
+  virtual void encrypt_parts(const Nonce& nonce, Bytes associated_data,
+                             std::span<const Bytes> parts, std::byte* output) = 0;
+
+  // `input` ends with the tag. `output` is its start, or does not overlap it. If the tag is wrong,
+  // this returns false, and `output` holds unauthenticated bytes.
+  [[nodiscard]] virtual bool decrypt_bytes(const Nonce& nonce, Bytes associated_data, Bytes input,
+                                           std::byte* output) = 0;
+};
+
+// Runs on every CPU.
+std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::CipherKey& key);
+
+// Returns the fastest implementation for this CPU. With vector AES instructions, Intel's
+// multi-buffer library is over four times as fast as OpenSSL 3.0, which does not use them.
+std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::CipherKey& key);
+
+}  // namespace ramvol::net
