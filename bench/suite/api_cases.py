@@ -6,7 +6,7 @@ import json
 from dataclasses import dataclass
 from typing import Any
 
-from suite.cluster import Cluster
+from suite.cluster import Client, Cluster
 from suite.environment import Settings, restrict_cpus, run_command
 from suite.samples import Sample, Systems
 from suite.valkey import Valkey
@@ -50,7 +50,7 @@ def get_period_options(settings: Settings) -> tuple[object, ...]:
 
 
 def sample_ramvol(
-    settings: Settings, cluster: Cluster, cpus: list[int], operation_type: str, *options: object
+    settings: Settings, cluster: Client, cpus: list[int], operation_type: str, *options: object
 ) -> Sample:
     with restrict_cpus(cpus):
         report = cluster.read_report("bench", *get_period_options(settings), *options,

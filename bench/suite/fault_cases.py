@@ -10,7 +10,7 @@ import time
 from dataclasses import dataclass
 from typing import Any
 
-from suite.cluster import Cluster
+from suite.cluster import Client, Cluster
 from suite.environment import COMMAND_TIMEOUT_SECONDS, BenchmarkError, Settings, stop_process
 from suite.samples import Sample, Systems, bind_new_stack
 
@@ -53,7 +53,7 @@ class FaultRun:
 
 
 def start_load(
-    cluster: Cluster, stack: contextlib.ExitStack, volume_name: str, seconds: float,
+    cluster: Client, stack: contextlib.ExitStack, volume_name: str, seconds: float,
     *options: object
 ) -> subprocess.Popen[str]:
     """Start `ramvol bench`, and return at the start of its measured period."""

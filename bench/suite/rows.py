@@ -42,9 +42,14 @@ LINES = [
     Line("S8", "4KiB, k/s", "nbd", "4KiB_thousands_per_second", "ceph", "nbdkit", 10),
     Line("S8", "1MiB, GB/s", "nbd", "1MiB_gigabytes_per_second", "ceph", "nbdkit", 2),
     Line("S9", "start p99, ms", "job start", "p99_ms", maximum=50),
+    Line("S10", "mix CPU, us", "TLS writes", "cpu_us", limit="plaintext", maximum=430),
+    Line("S10", "mix on 3 nodes, k/s", "TLS writes", "thousands_per_second", limit="plaintext"),
     *(Line("R1", f"{case}, ms", case, "stall_ms", maximum=50,
            zero_metrics=("error_count", "election_count")) for case in RESTARTS),
     *(Line(row, f"{case}, ms", case, "stall_ms", maximum=maximum, zero_metrics=("error_count",))
       for row, case, maximum in (("R2", "kill leader anchor", 250), ("R3", "pause leader", 2000))),
+    Line("R6", "copy start, s", "TLS rebuild", "start_s", maximum=3),
+    Line("R6", "copy, GB/s", "TLS rebuild", "gigabytes_per_second"),
+    Line("R6", "p99 during the copy, ratio", "TLS rebuild", "p99_ratio", maximum=2),
 ]
 ROW_NAMES = tuple(dict.fromkeys(line.row for line in LINES))
