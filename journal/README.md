@@ -80,6 +80,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A segment above the memory limit](design/memory-limit.md)
 - [The event loop and its buffers](design/transport.md)
 - [Authentication and encryption](design/transport-security.md)
+- [The TLS record layer](design/tls-record-layer.md)
 - [Tokens with claims, their revocation, and the rotation of the secret](design/tokens-with-claims.md)
 - [Shared memory against a Unix socket](design/shared-memory.md)
 - [Polling against sleeping](design/polling.md)

@@ -1,6 +1,6 @@
 # Authentication and encryption
 
-The last paragraph of the options, on token keys, is superseded by [tokens with claims](tokens-with-claims.md).
+The last paragraph of the options, on token keys, is superseded by [tokens with claims](tokens-with-claims.md). The records after the handshake now have [their own layer](tls-record-layer.md).
 
 ## Problem
 

@@ -1,0 +1,40 @@
+# The TLS record layer
+
+## Problem
+
+TLS is the default between machines. With it, a write of the mix cost 760 µs of CPU over the client and three replicas, against 348 µs without, and three nodes stored 3,900 writes/s instead of 10,000.
+Such a write is encrypted twice and decrypted twice. Each of those hops also copied it five times: into the buffer that gathered its pages, into OpenSSL's record, into the output queue, into OpenSSL's input, and into the frame decoder.
+
+## Options
+
+One core of an EPYC (family 26), in nanoseconds for one record that is in the cache. One run each.
+
+| AES-128-GCM | 100 B | 4,200 B | 16 KiB |
+|---|---|---|---|
+| OpenSSL 3.0.19, Debian 12's | 209 | 973 | 3,316 |
+| libgcrypt 1.10 | 146 | 873 | 2,975 |
+| OpenSSL 3.6.5 | 107 | 303 | 817 |
+| Intel's multi-buffer library 1.3, Debian 12's | 27 | 200 | 712 |
+| The same, from a header and pages | 59 | 254 | 792 |
+
+| Option | Verdict |
+|---|---|
+| Kernel TLS | The development kernel lacks it, so it could not be measured. It would need a second path for such kernels |
+| Ship OpenSSL 3.6 | It would leave the copies, and the distribution's security updates would not reach it |
+| I/O threads | They spread the cost, and do not lower it. Not built: without them the targets for CPU and rate hold |
+| **OpenSSL's handshake, and a record layer of our own on a library's AES-GCM** | Chosen |
+
+The record layer is the part that kernel TLS also takes over: a header, a counter as the nonce, and the key update. It has 200 lines, and no cryptographic primitive. The wire format is unchanged, so 0.3.0 is a peer as before.
+Its tests run it against OpenSSL's record layer, with padding and key updates in both directions.
+
+Version 1.3 of Intel's library has vector AES-GCM only with AVX-512. Other CPUs and architectures use OpenSSL's cipher under the same record layer, and gain only the copies.
+
+## Result
+
+`bench/compare.py --rows S10`, on 8 CPUs of a busy VM, two runs each, not alternating:
+
+| | CPU for a write, µs | Writes/s on three nodes |
+|---|---|---|
+| 0.3.0 with TLS | 755 / 765 | 3,890 / 3,940 |
+| This change, with TLS | 356 / 421 | 9,870 / 8,140 |
+| This change, without TLS | 295 / 362 | 12,650 / 10,100 |
