@@ -281,6 +281,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A volume with a majority was `unavailable`](bugs/silent-leader-was-not-counted.md)
 - [A peer behind a broken path kept its node's whole budget](bugs/silent-peer-keeps-budget.md)
 - [`fstat` returned a size that the writer's kernel lacked](bugs/size-ahead-of-kernel.md)
+- [Two tests failed on a slow CPU](bugs/slow-cpu-prolongs-outage.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bugs/slow-follower.md)
 - [A reader on a slow link never answered](bugs/slow-reader-never-answered.md)
 - [Two jobs in one directory received each other's files](bugs/stacked-mounts.md)

@@ -65,7 +65,7 @@ The tree now keeps the last 8 removed subdirectories of each directory, and the 
 | The history checker | A reader's `sendfile` succeeded just after the loss of the majority, and twice missed a write that was not yet acknowledged | fanotify had confirmed each such call for root. The documents promise acknowledged changes, so the checker now requires exactly that, and allows the call during the lease |
 
 In one of those two histories, the `sendfile` followed a `pread` on the same mount that had seen a later write, beside a writer whose calls were killed. The mount should order those two. That case is **not explained**:
-`test_sendfile_is_not_older_than_a_completed_read` does not reproduce it. `test_expiry_drops_the_pages_behind_a_waiting_fault` got `EFAULT` once on emulated Linux 6.1 on an overloaded host, which is not explained either.
+`test_sendfile_is_not_older_than_a_completed_read` does not reproduce it. `test_expiry_drops_the_pages_behind_a_waiting_fault` got `EFAULT` once on emulated Linux 6.1 on an overloaded host, which was [a long outage](../bugs/slow-cpu-prolongs-outage.md).
 
 ## For leases
 

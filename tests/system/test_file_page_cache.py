@@ -170,6 +170,17 @@ def test_cached_pages_end_within_the_bound_without_a_majority(cluster, writer, r
         assert [call() for call in reader_calls[1:]] == [b"newer", b"er"]
 
 
+@pytest.mark.long_fault
+def test_fault_fails_during_a_long_outage_and_succeeds_afterwards(cluster, writer, reader):
+    (writer.path / "file").write_bytes(b"contents")
+    with open(reader.path / "file", "rb") as file, map_file(file) as mapping:
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            with assert_errno(errno.EFAULT):
+                read_mapping(mapping)
+        wait_until(lambda: os.access(reader.path / "file", os.R_OK), "the reader resumed")
+        assert read_mapping(mapping) == b"contents"
+
+
 @pytest.mark.parametrize("mount_name", ["writer", "reader"])
 def test_mapping_fails_after_its_mount_has_ended(writer, reader, mount_name):
     (writer.path / "file").write_bytes(b"old")
