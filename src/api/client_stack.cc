@@ -85,6 +85,7 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
   local_node_addresses_ = net::list_local_nodes(seeds);
   root_client_ = std::make_unique<RootClient>(
       *loop_, RootClientOptions{.seed_addresses = std::move(seeds),
+                                .local_node_addresses = local_node_addresses_,
                                 .named_seeds = config_.named_seeds,
                                 .default_near_node = config_.local_node,
                                 .refreshes_view = true,

@@ -28,6 +28,8 @@ inline constexpr std::uint32_t kTenantFeatureLevel = 3;
 inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
 // Private volumes, and the outputs of jobs.
 inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
+// Nodes that forward their clients' requests to the root leader.
+inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
 inline constexpr std::uint32_t kMaxFeatureLevel = 3;
 
 }  // namespace ramvol

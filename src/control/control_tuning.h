@@ -47,6 +47,9 @@ struct ControlTuning {
   Duration deleted_record_retention = 30s;
   std::uint32_t max_deleted_record_count = 4096;
 
+  // The root leader counts as busy at this rate of answers. See LoadMeter.
+  std::uint32_t busy_answers_per_second = 256;
+
   std::uint32_t cell_size = 33;            // Unless `cluster init` has set one.
   std::uint32_t max_copies_per_node = 16;  // Rebuilds that have one node as their target.
   // Applies while more than 2 nodes, and more than a tenth of all nodes, are silent.
@@ -102,6 +105,31 @@ struct ControlTuning {
   static constexpr Duration kBootstrapRetryDelay = 20ms;
   static constexpr Duration kRecoverySurveyTimeout = 1s;
 
+  // Gateways (docs/design/gateway.md)
+
+  // The volume requests of one tenant that a gateway may always have open at the leader. So a job
+  // needs no round trip for credit, and a burst on 1,000 nodes puts 4,000 into the leader's queue.
+  static constexpr std::size_t kMinGatewayCredit = 4;
+  static constexpr std::size_t kGatewayLookupCredit = 32;
+  // If more tenants have requests of one class at a gateway, this many of them have one open each.
+  static constexpr std::size_t kMaxGatewayTenantCount = 16;
+  // Then a waiting attempt goes back to its client, long before its deadline.
+  static constexpr Duration kMaxGatewayWait = 2s;
+  // A gateway holds a client's first probe for less than kAnswerHedgeDelay.
+  static constexpr Duration kMaxFirstProbeDelay = 250ms;
+  // A gateway whose clients are waiting searches for the leader after the first time without a
+  // session, or after the second without an answer, which exceeds kNoticeInterval.
+  static constexpr Duration kGatewayInvitationWait = 50ms;
+  static constexpr Duration kGatewaySilenceTimeout = 700ms;
+  // For which that search then has the short backoff of a client.
+  static constexpr Duration kExpeditedSearchDuration = 1s;
+  // A client leaves the search to a gateway that keeps answering, for at most this long. Otherwise
+  // every job of a burst would connect to every root voter during a failover.
+  static constexpr Duration kMaxGatewaySearchWait = 4s;
+  // For which a node takes the leader as busy. It covers the time until the next heartbeat's
+  // answer.
+  static constexpr Duration kLeaderStatusLifetime = 1500ms;
+
   // The leader's event loop (journal/design/root-overload.md)
 
   // These bound the commands, reports and log entries that are on their way. The minimum suits a
@@ -116,7 +144,7 @@ struct ControlTuning {
   // made the jobs of other tenants start 4 times later (journal/design/tenant-fairness.md).
   static constexpr Duration kTenantRequestInterval = 500us;
   static constexpr Duration kTenantBurstTime = 8ms;
-  // The root refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
+  // A queue refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
   static constexpr std::size_t kMaxWaitingRequestsPerTenant = 4096;
   // Then a creation that waits for nodes no longer counts as active.
   static constexpr Duration kMaxUnplacedTime = 1s;

@@ -41,7 +41,8 @@ std::optional<control::Envelope> parse_envelope(const Frame& frame);
 struct RequestOrigin {
   ConnectionId connection_id{};
   std::uint64_t request_id = 0;
-  bool needs_lease = false;  // The root leader answers only while it holds its lease on names.
+  bool needs_lease = false;     // The root leader answers only while it holds its lease on names.
+  std::uint64_t caller_id = 0;  // Not 0: the connection is the session of a gateway.
 
   auto operator<=>(const RequestOrigin&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/limits.h"
@@ -16,15 +17,37 @@ LeaderFinder::LeaderFinder(Runtime& runtime, RpcChannel& channel, Options option
       channel_(channel),
       options_(std::move(options)),
       timers_(runtime),
-      backoff_(ControlTuning::kMinSearchBackoff, options_.is_node
-                                                     ? ControlTuning::kMaxNodeBackoff
-                                                     : ControlTuning::kMaxClientBackoff),
+      backoff_(ControlTuning::kMinSearchBackoff, ControlTuning::kMaxNodeBackoff),
       address_cursor_(runtime.generate_random() % kMaxNodeCount) {}
 
 void LeaderFinder::add_address(const Address& address) {
-  if (address.port != 0 && candidates_.try_emplace(address).second) {
+  if (address.port != 0 && !std::exchange(candidates_[address].is_listed, true)) {
     addresses_.push_back(address);
   }
+}
+
+void LeaderFinder::set_local_node(const Address& address) {
+  local_address_ = address;
+  if (!candidates_[address].is_listed) {
+    local_seed_addresses_ = addresses_;
+    local_seed_addresses_.resize(std::min(addresses_.size(), ControlTuning::kAddressSampleSize));
+  }
+}
+
+bool LeaderFinder::is_unlisted_local_node(const Address& address) const {
+  return address == local_address_ && !candidates_.at(address).is_listed;
+}
+
+control::Request LeaderFinder::make_local_probe() const {
+  control::Request request;
+  control::ProbeRequest& probe = *request.mutable_probe();
+  probe.set_accepts_gateway(true);
+  if (is_unlisted_local_node(*local_address_)) {
+    for (const Address& address : local_seed_addresses_) {
+      probe.add_seed_addresses(encode_record(address));
+    }
+  }
+  return request;
 }
 
 void LeaderFinder::add_view(const control::ClusterView& view) {
@@ -53,6 +76,7 @@ void LeaderFinder::start_search() {
   if (!std::exchange(is_searching_, true)) {
     first_round_ = round_ + 1;
     release_check_ = {};
+    gateway_wait_end_time_ = {};
     start_time_ = runtime_.get_time();
     backoff_.reset_delay();
     start_round();
@@ -64,10 +88,31 @@ void LeaderFinder::stop_search() {
   timers_.cancel(timer_);
 }
 
+void LeaderFinder::expedite_search() {
+  const Time now = runtime_.get_time();
+  const bool was_expedited = now < expedited_end_time_;
+  expedited_end_time_ = now + ControlTuning::kExpeditedSearchDuration;
+  if (is_searching_ && is_backing_off_ && !was_expedited) {
+    start_round();
+  }
+}
+
+bool LeaderFinder::uses_gateways() const {
+  return !options_.is_node && view_.feature_level() >= kGatewayFeatureLevel;
+}
+
+bool LeaderFinder::is_awaiting_gateway() const {
+  return runtime_.get_time() < gateway_wait_end_time_;
+}
+
 void LeaderFinder::start_round() {
   ++round_;
   is_backing_off_ = false;
   round_queue_.clear();
+  if (is_awaiting_gateway()) {
+    round_queue_.push_back(*gateway_address_);
+    return probe_next_candidate();
+  }
   const Time now = runtime_.get_time();
   if (now >= other_node_time_ || !has_answering_member()) {
     other_node_time_ = now + ControlTuning::kOtherNodeInterval;
@@ -77,6 +122,11 @@ void LeaderFinder::start_round() {
     }
   }
   enqueue_root_members();
+  for (const std::optional<Address>& address : {gateway_address_, local_address_}) {
+    if (address) {
+      round_queue_.push_front(*address);
+    }
+  }
   probe_next_candidate();
 }
 
@@ -89,14 +139,18 @@ bool LeaderFinder::has_answering_member() const {
   });
 }
 
+// Any gateway serves a client, and the root's members have the least time for its handshake.
 void LeaderFinder::enqueue_root_members() {
+  std::deque<Address> addresses;
   const Configuration configuration = decode_configuration(view_.configuration());
   for (const Member& member : configuration.get_members()) {
-    round_queue_.push_front(member.address);
+    addresses.push_front(member.address);
   }
   if (!view_.leader_address().empty()) {
-    round_queue_.push_front(decode_record<Address>(view_.leader_address()));
+    addresses.push_front(decode_record<Address>(view_.leader_address()));
   }
+  round_queue_.insert(uses_gateways() ? round_queue_.end() : round_queue_.begin(),
+                      addresses.begin(), addresses.end());
 }
 
 void LeaderFinder::probe_next_candidate() {
@@ -108,9 +162,11 @@ void LeaderFinder::probe_next_candidate() {
     }
     candidate.is_probing = true;
     candidate.probed_round = round_;
+    const bool is_silent_gateway = uses_gateways() && candidate.silence_time != kNever;
     candidate.silence_time = std::min(candidate.silence_time, runtime_.get_time());
-    control::Request request;
+    control::Request request = address == local_address_ ? make_local_probe() : control::Request();
     control::ProbeRequest& probe = *request.mutable_probe();
+    probe.set_accepts_gateway(!options_.is_node);
     if (options_.is_node) {
       *probe.mutable_view() = view_;
     }
@@ -120,7 +176,7 @@ void LeaderFinder::probe_next_candidate() {
         {address}, std::move(request), ControlTuning::kProbeTimeout,
         [this, address](const RpcResult& result) { handle_probe_result(address, result); },
         /*awaits_handshake=*/true);
-    if (!has_answered) {
+    if (!has_answered && !is_silent_gateway) {
       timers_.reschedule(timer_, ControlTuning::kConnectHedgeDelay, [this, address] {
         timers_.reschedule(
             timer_, channel_.is_established({address}) ? ControlTuning::kAnswerHedgeDelay : 0s,
@@ -139,9 +195,11 @@ Duration LeaderFinder::take_round_delay() {
       round_count * ControlTuning::kOtherNodesPerRound < addresses_.size()) {
     return 0s;  // Some seeds have not been tried yet.
   }
-  const Duration backoff = backoff_.take_delay();
-  const Duration spread =
-      options_.is_node ? ControlTuning::kSearchSpreadPerNode * view_.node_count() : 0s;
+  const bool is_urgent = !options_.is_node || runtime_.get_time() < expedited_end_time_;
+  const Duration backoff =
+      std::min(backoff_.take_delay(),
+               is_urgent ? ControlTuning::kMaxClientBackoff : ControlTuning::kMaxNodeBackoff);
+  const Duration spread = is_urgent ? 0s : ControlTuning::kSearchSpreadPerNode * view_.node_count();
   return backoff + generate_random_delay(runtime_, backoff + spread);
 }
 
@@ -153,7 +211,12 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
   if (candidate.failure != RpcFailure::kUnanswered) {
     candidate.silence_time = kNever;
   }
-  if (result && result->has_probe()) {
+  if (address == gateway_address_) {
+    gateway_wait_end_time_ = {};
+  }
+  if (result && result->has_probe() &&
+      (result->probe().gateway_state() != control::GATEWAY_UNSUPPORTED ||
+       !is_unlisted_local_node(address))) {
     const control::ProbeResponse& probe = result->probe();
     const auto incarnation = decode_record<Incarnation>(probe.incarnation());
     if (std::exchange(candidate.incarnation, incarnation) != incarnation) {
@@ -164,6 +227,9 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
       options_.handle_view(probe.view());
     }
     if (accept_leader({address}, *result)) {
+      return;
+    }
+    if (await_gateway(address, probe)) {
       return;
     }
     // Another connection would cost an overloaded leader another handshake, and wait behind this.
@@ -185,16 +251,40 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
 
 bool LeaderFinder::accept_leader(const Path& path, const control::Response& response) {
   const control::ProbeResponse& probe = response.probe();
-  if (!is_searching_ || !probe.is_leader() || probe.view().cluster_id() != view_.cluster_id() ||
-      probe.view().epoch() != view_.epoch()) {
+  if (!is_searching_ || !(probe.is_leader() || response.has_leader_clock()) ||
+      !is_current_view(probe.view())) {
     return false;
   }
   release_check_ = check_leader_release(response);
   if (!release_check_) {
     return false;
   }
+  if (uses_gateways() && !path.proxy_address) {
+    gateway_address_ = path.node_address;
+  }
   stop_search();
   options_.handle_leader(path, response);
+  return true;
+}
+
+bool LeaderFinder::is_current_view(const control::ClusterView& view) const {
+  return view.cluster_id() == view_.cluster_id() && view.epoch() == view_.epoch();
+}
+
+bool LeaderFinder::await_gateway(const Address& address, const control::ProbeResponse& probe) {
+  if (is_awaiting_gateway()) {
+    return true;
+  }
+  if (!is_searching_ || !uses_gateways() || probe.gateway_state() != control::GATEWAY_AVAILABLE ||
+      !is_current_view(probe.view()) ||
+      get_search_duration() >= ControlTuning::kMaxGatewaySearchWait) {
+    return false;
+  }
+  gateway_address_ = address;
+  // The gateway delays its next answer for at most max_probe_delay, which is half of this.
+  gateway_wait_end_time_ = runtime_.get_time() + 1s;
+  is_backing_off_ = true;
+  timers_.reschedule(timer_, ControlTuning::kMinSearchBackoff, [this] { start_round(); });
   return true;
 }
 
@@ -266,6 +356,20 @@ bool LeaderFinder::has_failed() const {
   }
   return get_search_duration() >= ControlTuning::kLossTimeout &&
          describe_failure().code == ErrorCode::kLost;
+}
+
+bool LeaderFinder::may_reach_quorum() const {
+  if (!is_searching_) {
+    return true;
+  }
+  const Time max_silence_time = runtime_.get_time() - ControlTuning::kProxyDelay;
+  return decode_configuration(view_.configuration()).has_quorum([&](const Member& member) {
+    if (const Candidate* candidate = find_result(member.address)) {
+      return !candidate->failure && candidate->incarnation == member.incarnation;
+    }
+    const auto entry = candidates_.find(member.address);
+    return entry == candidates_.end() || entry->second.silence_time > max_silence_time;
+  });
 }
 
 Error LeaderFinder::describe_failure() const {

@@ -1,7 +1,10 @@
 // Searches for the root leader in rounds. A round probes the hinted leader, the root's members and
 // a few other nodes, one after another, and does not wait long for any of them. A node that has
 // answered may delay its later answers until it leads. If a node names a leader that does not
-// answer, the leader is also probed through that node. Not thread-safe.
+// answer, the leader is also probed through that node.
+//
+// For a client, a gateway is as good as the leader. It starts with the node on its own machine, and
+// waits for a gateway that is itself searching (docs/design/gateway.md). Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +26,7 @@ class LeaderFinder {
     // limit.
     bool is_node = false;
     std::function<void(const control::ClusterView&)> handle_view;  // Optional.
-    // With the leader's answer to the probe. The search has stopped.
+    // With the answer of the leader or a ready gateway. The search has stopped.
     std::function<void(const Path&, const control::Response&)> handle_leader;
   };
 
@@ -33,9 +36,18 @@ class LeaderFinder {
   void add_address(const Address& address);
   void add_view(const control::ClusterView& view);
 
+  // Makes a node on this machine the first candidate. Unless it is among the addresses that were
+  // added so far, it counts only as a gateway, and only if it knows one of those.
+  void set_local_node(const Address& address);
+  [[nodiscard]] const std::optional<Address>& get_local_node() const { return local_address_; }
+  // Returns the probe for that node.
+  [[nodiscard]] control::Request make_local_probe() const;
+
   // Does nothing while a search is running.
   void start_search();
   void stop_search();
+  // Gives the searches of a node the backoff of a client, for kExpeditedSearchDuration.
+  void expedite_search();
 
   [[nodiscard]] bool is_searching() const { return is_searching_; }
   [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
@@ -48,11 +60,16 @@ class LeaderFinder {
   // credential is rejected, nothing listens at any known address, or the root group is lost.
   [[nodiscard]] bool has_failed() const;
 
+  // Returns false if the current search has found a majority of the root's voters to be silent,
+  // refusing or replaced.
+  [[nodiscard]] bool may_reach_quorum() const;
+
   // Says why the current search has not found a leader.
   [[nodiscard]] Error describe_failure() const;
 
  private:
   struct Candidate {
+    bool is_listed = false;  // In addresses_.
     bool is_probing = false;
     bool is_probed_through_node = false;
     std::uint64_t probed_round = 0;
@@ -72,11 +89,17 @@ class LeaderFinder {
   void start_round();
   [[nodiscard]] bool has_answering_member() const;
   void enqueue_root_members();
+  [[nodiscard]] bool uses_gateways() const;
+  [[nodiscard]] bool is_awaiting_gateway() const;
+  [[nodiscard]] bool is_unlisted_local_node(const Address& address) const;
   void probe_next_candidate();
   void handle_probe_result(const Address& address, const RpcResult& result);
   void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);
-  // Returns whether `response` is from the current leader, and has ended the search.
+  // Returns whether `response` is from the current leader or its gateway, and has ended the search.
   bool accept_leader(const Path& path, const control::Response& response);
+  [[nodiscard]] bool is_current_view(const control::ClusterView& view) const;
+  // For the answer of a node that is not ready. Returns whether the search waits for a gateway.
+  bool await_gateway(const Address& address, const control::ProbeResponse& probe);
   [[nodiscard]] Duration take_round_delay();
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;
@@ -93,6 +116,11 @@ class LeaderFinder {
   control::ClusterView view_;
   std::vector<Address> addresses_;
   std::map<Address, Candidate> candidates_;
+  std::optional<Address> local_address_;
+  std::vector<Address> local_seed_addresses_;  // Empty if local_address_ was among the addresses.
+  std::optional<Address> gateway_address_;     // That has answered last.
+  Time gateway_wait_end_time_{};               // Until then, a round probes only that gateway.
+  Time expedited_end_time_{};
   std::size_t address_cursor_;
   std::deque<Address> round_queue_;
   std::uint64_t round_ = 0;

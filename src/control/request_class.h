@@ -14,6 +14,8 @@ enum class RequestClass : std::uint8_t {
   kListing,    // Their answers are large.
 };
 
+inline constexpr std::size_t kRequestClassCount = 3;
+
 inline RequestClass get_request_class(const control::Request& request) {
   switch (request.body_case()) {
     case control::Request::kCreateVolume:

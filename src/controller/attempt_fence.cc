@@ -41,7 +41,7 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
   }
   *operation = {attempt.number(), now + time_left + kOperationRetentionMargin};
   request.set_timeout_ns(std::min(request.timeout_ns(), time_left.count()));
-  return Admission{attempt.number(), operation};
+  return Admission{attempt.number(), operation, deadline};
 }
 
 // An operation also stays while one of its attempts is queued.

@@ -23,6 +23,7 @@ class AttemptFence {
   struct Admission {
     std::uint32_t number = 0;
     std::shared_ptr<const Operation> operation;  // Null for a request without an Attempt.
+    Time deadline = kNever;
 
     [[nodiscard]] bool is_superseded() const {
       return operation && number < operation->latest_number;

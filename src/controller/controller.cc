@@ -80,6 +80,10 @@ Controller::Controller(Runtime& runtime, ReplicaHost& host, const ControlTuning&
       listing_requests_(context_, ControlTuning::kMaxActiveListings,
                         ControlTuning::kMaxActiveListings) {
   context_.lease_end_time = lease_end_time;
+  context_.finish_request = [this](const RequestOrigin& origin) {
+    listing_requests_.finish_request(origin);
+    return volume_requests_.finish_request(origin);
+  };
 }
 
 void Controller::load_next_records() {
@@ -94,6 +98,9 @@ void Controller::load_next_records() {
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
+    parts_->membership.request_handler =
+        std::bind_front(&Controller::handle_forwarded_request, this);
+    parts_->membership.close_handler = std::bind_front(&Controller::handle_close, this);
     parts_->lease.update_grantors();
     spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
   }
@@ -172,6 +179,17 @@ void Controller::respond_as_leader(const RequestOrigin& origin, control::Respons
   context_.respond(origin, std::move(response));
 }
 
+void Controller::handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope) {
+  const RequestOrigin origin{.connection_id = session_id,
+                             .request_id = envelope.request_id(),
+                             .caller_id = envelope.caller().caller_id()};
+  if (envelope.request().has_probe()) {
+    return respond_as_leader(origin, {});
+  }
+  handle_request(origin, forwarded_callers_.decode_caller(envelope.caller()),
+                 std::move(*envelope.mutable_request()));
+}
+
 void Controller::handle_request(RequestOrigin origin, const Principal& principal,
                                 control::Request request) {
   if (const Result<void> check = check_client_release(request); !check) {
@@ -219,32 +237,26 @@ void Controller::dispatch_request(RequestQueue::Entry entry) {
     case RequestClass::kListing:
       return queue_request(listing_requests_, std::move(entry));
     case RequestClass::kImmediate:
-      return start_request(entry.origin, entry.request);
+      return start_attempt(entry);
   }
 }
 
 void Controller::queue_request(RequestQueue& queue, RequestQueue::Entry entry) {
-  const std::size_t waiting_count = queue.get_waiting_count(TenantId{entry.request.tenant_id()});
-  if (waiting_count < ControlTuning::kMaxWaitingRequestsPerTenant ||
+  // Credit bounds the requests of the gateways.
+  if (entry.origin.caller_id != 0 || !queue.is_full(entry) ||
       context_.get_principal(entry.origin).has_cluster_secret()) {
     return queue.add_request(std::move(entry));
   }
-  // Unlike kBusy, this lets the client report that an earlier attempt may have taken effect.
   context_.auditor.start_request(entry.origin, entry.request, /*is_refused=*/true);
-  context_.respond_done(entry.origin,
-                        make_error(ErrorCode::kNoQuorum,
-                                   "the root leader has {} waiting requests of this tenant, which "
-                                   "is the limit; try again",
-                                   waiting_count));
+  context_.respond(entry.origin, encode_error(make_full_queue_error()));
 }
 
 // A client that still waits for this attempt reads the leader's clock again, and sends another.
 void Controller::refuse_attempt(const RequestOrigin& origin) {
   mark_rare_branch("root.refuse_attempt");
-  context_.open_requests.erase(origin);
   control::Response response;
   *response.mutable_redirect() = parts_->membership.get_view();
-  send_response(context_.runtime, origin, std::move(response));
+  context_.send_answer(origin, std::move(response));
 }
 
 void Controller::handle_close(ConnectionId connection_id) {
@@ -259,15 +271,30 @@ void Controller::start_queued_requests(RequestQueue& queue) {
       context_.runtime.get_time() +
       (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : ControlTuning::kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
-    if (entry->admission.is_superseded()) {
-      refuse_attempt(entry->origin);
-    } else {
-      start_request(entry->origin, entry->request);
-    }
+    start_attempt(*entry);
     context_.runtime.request_poll();
     if (context_.runtime.get_time() >= deadline) {
       break;
     }
+  }
+}
+
+// The waiting requests of a direct client end with its connection. This leader does not see a
+// gateway's client leave, nor lose its connection to a revocation.
+bool Controller::may_start_attempt(const RequestQueue::Entry& entry) {
+  if (entry.admission.is_superseded()) {
+    return false;
+  }
+  return entry.origin.caller_id == 0 ||
+         (context_.runtime.get_time() < entry.admission.deadline &&
+          forwarded_callers_.is_credential_valid(context_.get_principal(entry.origin).claims));
+}
+
+void Controller::start_attempt(const RequestQueue::Entry& entry) {
+  if (may_start_attempt(entry)) {
+    start_request(entry.origin, entry.request);
+  } else {
+    refuse_attempt(entry.origin);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "controller/access/forwarded_callers.h"
 #include "controller/access/secret_rotator.h"
 #include "controller/access/token_catalog.h"
 #include "controller/membership/refresher.h"
@@ -34,6 +35,8 @@ class Controller {
   // Authorizes the request when it starts. Changes and listings wait for their admission, so that
   // no burst of them delays a heartbeat.
   void handle_request(RequestOrigin origin, const Principal& principal, control::Request request);
+  // `envelope` has a caller and a request, and comes from a holder of the cluster secret.
+  void handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope);
   void handle_close(ConnectionId connection_id);
 
   // Sends `response` once the leadership is confirmed.
@@ -80,6 +83,8 @@ class Controller {
   void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
+  [[nodiscard]] bool may_start_attempt(const RequestQueue::Entry& entry);
+  void start_attempt(const RequestQueue::Entry& entry);
   void start_request(const RequestOrigin& origin, const control::Request& request);
 
   Result<Volume*> find_active_volume(const QualifiedName& name);
@@ -131,6 +136,7 @@ class Controller {
   RecordStore store_;
   ClusterState state_;
   ControllerContext context_;
+  ForwardedCallers forwarded_callers_{state_.get_access_table()};
   RequestQueue volume_requests_;
   RequestQueue listing_requests_;
   PendingAnswers pending_answers_{context_};

@@ -80,14 +80,36 @@ void ControllerContext::respond(const RequestOrigin& origin, control::Response r
       response.mutable_interrupted();
     }
     answer_time = runtime.get_time();
+    answered_sequence = std::max(answered_sequence, next_sequence);
     overload.record_answer();
+    load.record_answer(answer_time);
     auditor.finish_request(origin, get_principal(origin).claims, response);
-    open_requests.erase(origin);
-    unplaced_requests.erase(origin);
     *response.mutable_leader_clock() = fence.read_clock();
     response.mutable_leader_clock()->set_next_sequence(next_sequence);
-    send_response(runtime, origin, std::move(response));
+    send_answer(origin, std::move(response));
   });
+}
+
+void ControllerContext::send_answer(const RequestOrigin& origin, control::Response response) {
+  open_requests.erase(origin);
+  unplaced_requests.erase(origin);
+  const std::uint32_t credit = finish_request(origin);
+  control::Envelope envelope;
+  envelope.set_request_id(origin.request_id);
+  if (origin.caller_id != 0 && response.has_leader_clock()) {
+    *envelope.mutable_leader_status() = get_leader_status();
+    envelope.mutable_leader_status()->set_credit(credit);
+  }
+  *envelope.mutable_response() = std::move(response);
+  send_envelope(runtime, origin.connection_id, envelope);
+}
+
+control::LeaderStatus ControllerContext::get_leader_status() const {
+  control::LeaderStatus status;
+  *status.mutable_clock() = fence.read_clock();
+  status.mutable_clock()->set_next_sequence(answered_sequence);
+  status.set_is_busy(load.is_busy(runtime.get_time()));
+  return status;
 }
 
 void ControllerContext::respond_done(const RequestOrigin& origin, const Result<void>& result) {

@@ -10,6 +10,7 @@
 #include "controller/access/request_auditor.h"
 #include "controller/attempt_fence.h"
 #include "controller/catalog/space_reclaimer.h"
+#include "controller/load_meter.h"
 #include "controller/overload_detector.h"
 #include "controller/state/cluster_state.h"
 
@@ -28,8 +29,12 @@ struct ControllerContext {
   // the origin needs the lease and that has lapsed by then, the client is told to try again.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
+  // Answers a request at once. `response` must assert nothing about the records.
+  void send_answer(const RequestOrigin& origin, control::Response response);
   // Adds the keys for the access that the request's sender has to the volume.
   void respond_with_route(const RequestOrigin& origin, control::Route route);
+
+  [[nodiscard]] control::LeaderStatus get_leader_status() const;
 
   // Returns who has sent a request. After its answer, returns a principal without any right.
   [[nodiscard]] const Principal& get_principal(const RequestOrigin& origin) const;
@@ -54,6 +59,11 @@ struct ControllerContext {
   SpaceReclaimer reclaimer{runtime, state};
   RequestAuditor auditor{runtime, state};
   OverloadDetector overload;
+  LoadMeter load{tuning.busy_answers_per_second};
+  // Set by the Controller. See RequestQueue::finish_request().
+  std::function<std::uint32_t(const RequestOrigin&)> finish_request;
+  std::uint64_t answered_sequence =
+      0;  // The next sequence at the latest response. It is committed.
   std::function<void(Node&)> expedite_session;       // Set by Membership.
   Time lease_end_time = Time::min();                 // Set by NameLease.
   Time answer_time = Time::min();                    // Of the latest response.

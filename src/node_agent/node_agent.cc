@@ -34,7 +34,9 @@ NodeAgent::NodeAgent(Runtime& runtime, ReplicaHost& host, NodeAgentOptions optio
       host_(host),
       options_(std::move(options)),
       local_state_(host, options_.node),
-      session_(runtime, host, local_state_, options_) {
+      session_(runtime, host, local_state_, options_),
+      gateway_(runtime, session_, local_state_, options_,
+               std::bind_front(&NodeAgent::answer_held_probe, this)) {
   runtime_.add_poller(*this);
 }
 
@@ -55,12 +57,21 @@ Time NodeAgent::answer_delayed_probes() {
     if (runtime_.get_time() < deadline && find_controller() == nullptr) {
       return deadline;
     }
-    if (const auto principal = principals_.find(origin.connection_id);
-        principal != principals_.end()) {
-      answer_probe(origin, principal->second, {});
-    }
+    answer_held_probe(origin, std::nullopt);
   }
   return kNever;
+}
+
+void NodeAgent::answer_held_probe(const RequestOrigin& origin,
+                                  const std::optional<control::LeaderClock>& leader_clock) {
+  if (const auto principal = principals_.find(origin.connection_id);
+      principal != principals_.end()) {
+    control::Response response;
+    if (leader_clock) {
+      *response.mutable_leader_clock() = *leader_clock;
+    }
+    answer_probe(origin, principal->second, {}, std::move(response));
+  }
 }
 
 Controller* NodeAgent::find_controller() {
@@ -104,6 +115,7 @@ void NodeAgent::handle_close(ConnectionId connection_id, CloseReason reason) {
     session_.handle_close(connection_id, reason);
   }
   principals_.erase(connection_id);
+  gateway_.handle_close(connection_id);
   if (controller_ && controller_->is_loaded()) {
     controller_->handle_close(connection_id);
   }
@@ -120,20 +132,28 @@ void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const Principal principal = entry->second;
   const bool is_too_large =
       !principal.has_cluster_secret() && frame.body.size() > kMaxTokenMessageBytes;
-  const auto envelope = is_too_large ? std::nullopt : parse_envelope(frame);
+  auto envelope = is_too_large ? std::nullopt : parse_envelope(frame);
   if (!envelope) {
     return;
   }
-  if (envelope->has_request()) {
+  const bool is_forwarded = envelope->has_caller();
+  if (envelope->has_request() && !is_forwarded) {
     handle_request({connection_id, envelope->request_id()}, principal, envelope->request());
-  } else if (envelope->has_report() && principal.has_cluster_secret()) {
-    if (Controller* controller = find_controller()) {
-      controller->get_membership().handle_report(connection_id, envelope->report());
-    } else {
-      control::NodeCommand command;
-      *command.mutable_redirect() = local_state_.get_view();
-      send_node_command(runtime_, connection_id, std::move(command));
-    }
+  } else if ((envelope->has_report() || is_forwarded) && principal.has_cluster_secret()) {
+    handle_session_envelope(connection_id, *envelope);
+  }
+}
+
+void NodeAgent::handle_session_envelope(ConnectionId session_id, control::Envelope& envelope) {
+  Controller* controller = find_controller();
+  if (controller == nullptr) {
+    control::NodeCommand command;
+    *command.mutable_redirect() = local_state_.get_view();
+    send_node_command(runtime_, session_id, std::move(command));
+  } else if (envelope.has_report()) {
+    controller->get_membership().handle_report(session_id, envelope.report());
+  } else if (envelope.caller().caller_id() != 0) {
+    controller->handle_forwarded_request(session_id, envelope);
   }
 }
 
@@ -143,17 +163,7 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
   if (const Result<void> check = authorize_on_any_node(principal.claims, request); !check) {
     response = encode_error(check.error());
   } else if (request.has_probe()) {
-    if (principal.has_cluster_secret()) {
-      session_.learn_view(request.probe().view());
-    }
-    const ControlTuning& tuning = options_.tuning;
-    if (request.probe().awaits_leader() && find_controller() == nullptr &&
-        delayed_probes_.size() < tuning.max_delayed_probe_count) {
-      delayed_probes_.emplace_back(runtime_.get_time() + tuning.max_probe_delay, origin);
-    } else {
-      answer_probe(origin, principal, request.probe());
-    }
-    return;
+    return handle_probe(origin, principal, request.probe());
   } else if (request.has_claim()) {
     if (Result<control::RootPlan> plan = local_state_.grant_claim(request)) {
       *response.mutable_claimed_plan() = std::move(*plan);
@@ -163,16 +173,39 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
   } else if (Controller* controller = find_controller()) {
     controller->handle_request(origin, principal, request);
     return;
+  } else if (gateway_.forward_request(origin, principal, request)) {
+    return;
   } else {
     *response.mutable_redirect() = local_state_.get_view();
   }
   send_response(runtime_, origin, std::move(response));
 }
 
-void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& principal,
+void NodeAgent::handle_probe(const RequestOrigin& origin, const Principal& principal,
                              const control::ProbeRequest& request) {
-  control::Response response;
+  if (principal.has_cluster_secret()) {
+    session_.learn_view(request.view());
+  }
+  const ControlTuning& tuning = options_.tuning;
+  const bool is_gateway = gateway_.accepts_client(request);
+  const bool is_leader = find_controller() != nullptr;
+  if (!is_gateway && !request.seed_addresses().empty()) {
+    send_response(runtime_, origin,
+                  encode_error({ErrorCode::kNotFound, "this node is no gateway for those seeds"}));
+  } else if (is_gateway && !is_leader) {
+    gateway_.hold_probe(origin, request);
+  } else if (request.awaits_leader() && !is_leader &&
+             delayed_probes_.size() < tuning.max_delayed_probe_count) {
+    delayed_probes_.emplace_back(runtime_.get_time() + tuning.max_probe_delay, origin);
+  } else {
+    answer_probe(origin, principal, request);
+  }
+}
+
+void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& principal,
+                             const control::ProbeRequest& request, control::Response response) {
   control::ProbeResponse& probe = *response.mutable_probe();
+  probe.set_gateway_state(gateway_.get_state());
   probe.set_incarnation(encode_record(options_.node.incarnation));
   probe.set_is_leader_overloaded(session_.is_leader_overloaded());
   if (principal.has_cluster_secret()) {

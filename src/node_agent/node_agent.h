@@ -1,6 +1,6 @@
-// The control plane of one daemon. It keeps the node's session with the root leader, answers the
-// control frames of accepted connections, and runs the controller while this node leads the root
-// group. Sans-IO and not thread-safe.
+// The control plane of one daemon. It keeps the node's session with the root leader, answers or
+// forwards the control frames of accepted connections, and runs the controller while this node
+// leads the root group. Sans-IO and not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "control/encoding.h"
+#include "node_agent/gateway.h"
 #include "node_agent/root_session.h"
 
 namespace ramvol {
@@ -37,18 +38,25 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void update_controller();
   // Returns null unless this node leads the root group and has loaded its records.
   Controller* find_controller();
+  void handle_session_envelope(ConnectionId session_id, control::Envelope& envelope);
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       const control::Request& request);
   // Returns when the next one is due.
   Time answer_delayed_probes();
-  void answer_probe(const RequestOrigin& origin, const Principal& principal,
+  void handle_probe(const RequestOrigin& origin, const Principal& principal,
                     const control::ProbeRequest& request);
+  void answer_held_probe(const RequestOrigin& origin,
+                         const std::optional<control::LeaderClock>& leader_clock);
+  // `response` has the leader's clock if this node answers as a ready gateway.
+  void answer_probe(const RequestOrigin& origin, const Principal& principal,
+                    const control::ProbeRequest& request, control::Response response = {});
 
   Runtime& runtime_;
   ReplicaHost& host_;
   NodeAgentOptions options_;
   LocalState local_state_;
   RootSession session_;
+  Gateway gateway_;
   absl::flat_hash_map<ConnectionId, Principal> principals_;
   std::unique_ptr<Controller> controller_;
   Time next_load_time_{};

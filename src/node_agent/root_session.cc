@@ -97,6 +97,15 @@ void RootSession::search_leader(Duration delay) {
   });
 }
 
+void RootSession::expedite_search() {
+  finder_.expedite_search();
+  search_leader(0s);
+}
+
+void RootSession::send_request(const control::Envelope& envelope) {
+  send_envelope(runtime_, connection_id_, envelope);
+}
+
 void RootSession::log_search_failure() {
   if (finder_.is_searching() &&
       finder_.get_search_duration() >= ControlTuning::kWarningInterval / 2) {
@@ -186,8 +195,11 @@ void RootSession::close_session() {
   timers_.cancel(prompt_timer_);
   path_monitor_.stop_probes();
   lease_request_time_ns_.reset();
-  is_accepted_ = false;
   refresh_id_ = 0;
+  busy_end_time_ = {};
+  if (std::exchange(is_accepted_, false)) {
+    session_observer();
+  }
 }
 
 control::Registration RootSession::make_registration() {
@@ -230,7 +242,16 @@ void RootSession::handle_close(ConnectionId /*connection_id*/, CloseReason /*rea
 }
 
 void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
-  if (const auto envelope = parse_envelope(frame); envelope && envelope->has_command()) {
+  std::optional<control::Envelope> envelope = parse_envelope(frame);
+  if (!envelope) {
+    return;
+  }
+  if (envelope->has_leader_status()) {
+    busy_end_time_ = envelope->leader_status().is_busy()
+                         ? runtime_.get_time() + ControlTuning::kLeaderStatusLifetime
+                         : Time{};
+  }
+  if (envelope->has_command()) {
     const control::NodeCommand& command = envelope->command();
     // These answer a report. Other commands also arrive if only the path to the leader is broken.
     if (command.has_view() || command.body_case() == control::NodeCommand::BODY_NOT_SET) {
@@ -240,12 +261,15 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
     }
     execute_command(command);
   }
+  if (is_accepted_) {
+    answer_observer(*envelope);
+  }
 }
 
 void RootSession::execute_command(const control::NodeCommand& command) {
   switch (command.body_case()) {
     case control::NodeCommand::kView:
-      if (!std::exchange(is_accepted_, true) && leader_path_.proxy_address) {
+      if (!is_accepted_ && leader_path_.proxy_address) {
         monitor_direct_path(command.view());
       }
       leader_term_ = command.view().raft_term();
@@ -253,6 +277,9 @@ void RootSession::execute_command(const control::NodeCommand& command) {
         spdlog::info("the root leader at {} has accepted this node", leader_path_.node_address);
       }
       local_state_.learn_leader_view(command.view());
+      if (!std::exchange(is_accepted_, true)) {
+        session_observer();
+      }
       return;
     case control::NodeCommand::kRedirect:
       local_state_.learn_view(command.redirect());

@@ -46,6 +46,21 @@ class RootSession final : private ConnectionHandler {
     return lease_epoch_ == local_state_.get_epoch() ? lease_end_time_ : Time::min();
   }
 
+  // For the Gateway.
+
+  [[nodiscard]] bool is_accepted() const { return is_accepted_; }
+  [[nodiscard]] bool is_leader_busy() const { return runtime_.get_time() < busy_end_time_; }
+  // Returns false if a search for the leader is finding no majority of the root's voters.
+  [[nodiscard]] bool may_reach_leader() const { return finder_.may_reach_quorum(); }
+  // Requires an accepted session.
+  void send_request(const control::Envelope& envelope);
+  // Searches for the leader at once, and keeps the session if that finds the same one.
+  void expedite_search();
+  // Called when the leader has accepted a session, and when such a session has ended.
+  std::function<void()> session_observer;
+  // Gets each envelope of an accepted session, after its command is executed.
+  std::function<void(control::Envelope&)> answer_observer;
+
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
@@ -98,6 +113,7 @@ class RootSession final : private ConnectionHandler {
   TimerId prompt_timer_;
   Time heartbeat_time_{};
   Time overload_end_time_{};
+  Time busy_end_time_{};
   Time lease_end_time_ = Time::min();
   std::uint64_t lease_epoch_ = 0;
   std::optional<std::int64_t> lease_request_time_ns_;  // Of this session.

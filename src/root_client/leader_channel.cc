@@ -47,8 +47,11 @@ void LeaderChannel::send_request(control::Request request, Time start_time,
   const Time now = runtime_.get_time();
   const std::uint64_t operation_id = ++operation_count_;
   Operation& operation = operations_[operation_id];
-  operation = {
-      .request = std::move(request), .start_time = start_time, .callback = std::move(callback)};
+  request.set_accepts_gateway(true);
+  operation = {.request = std::move(request),
+               .start_time = start_time,
+               .timeout_start_time = start_time,
+               .callback = std::move(callback)};
   operation.deadline_timer = timers_.schedule(
       get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
   if (!timers_.is_pending(progress_timer_)) {
@@ -67,7 +70,7 @@ void LeaderChannel::send_request(control::Request request, Time start_time,
 Duration LeaderChannel::get_time_left(const Operation& operation) const {
   const Time overload_time =
       std::min(finder_.get_overload_time(), operation.start_time + ControlTuning::kMaxOverloadWait);
-  return std::max({operation.start_time, channel_.get_queue_notice_time(), overload_time}) +
+  return std::max({operation.timeout_start_time, channel_.get_queue_notice_time(), overload_time}) +
          timeout_ - runtime_.get_time();
 }
 
@@ -89,6 +92,7 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
   operation.receiver = leader_path_;
   operation.send_time = runtime_.get_time();
   control::Request request = operation.request;
+  request.set_call_age_ns((operation.send_time - operation.start_time).count());
   if (operation.unresolved_count == 0) {
     operation.first_sequence = leader_clock_ ? leader_clock_->next_sequence() : 0;
   } else if (operation.first_sequence != 0) {
@@ -124,6 +128,13 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
   }
   Operation& operation = entry->second;
   const bool is_latest_attempt = attempt_number == operation.attempt_count;
+  if (result && result->has_deferred()) {
+    --operation.unresolved_count;
+    if (is_latest_attempt) {
+      repeat_deferred_attempt(operation_id, operation, *result);
+    }
+    return;
+  }
   if (result && !result->has_redirect() && !result->has_interrupted()) {
     if (receiver == leader_path_) {
       record_leader_answer(*result);
@@ -135,10 +146,14 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
     --operation.unresolved_count;
     if (!result->has_error()) {
       complete_operation(operation_id, std::move(*result));
-    } else if (Error error = decode_error(result->error()); error.code == ErrorCode::kNoQuorum) {
+    } else if (Error error = decode_error(result->error()); error.code != ErrorCode::kNoQuorum) {
+      complete_operation(operation_id, tl::unexpected(std::move(error)));
+    } else if (result->has_leader_clock() || operation.unresolved_count == 0 ||
+               !operation.random_id) {
       fail_operation(operation_id, std::move(error));  // An earlier attempt may have taken effect.
     } else {
-      complete_operation(operation_id, tl::unexpected(std::move(error)));
+      // A gateway's refusal has not superseded the earlier attempts at the leader.
+      operation.receiver.reset();
     }
     return;
   }
@@ -152,6 +167,17 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
     operation.receiver.reset();
     leader_path_.reset();
     finder_.start_search();
+  }
+}
+
+void LeaderChannel::repeat_deferred_attempt(std::uint64_t operation_id, Operation& operation,
+                                            const control::Response& deferral) {
+  operation.timeout_start_time = runtime_.get_time();
+  if (operation.receiver == leader_path_) {
+    record_leader_answer(deferral);
+    send_attempt(operation_id, operation);
+  } else {
+    operation.receiver.reset();  // The search that is running will send it.
   }
 }
 

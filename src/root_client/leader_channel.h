@@ -1,4 +1,5 @@
-// Sends requests to the root leader, wherever it is, until they are answered. Not thread-safe.
+// Sends requests to the root leader until they are answered, through a gateway if there is one. Not
+// thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +29,7 @@ class LeaderChannel {
   struct Operation {
     control::Request request;
     Time start_time;
+    Time timeout_start_time;  // The start, or when a gateway has last deferred the request.
     Callback<control::Response> callback;
     std::optional<Path> receiver;  // Of the latest attempt, until that one fails.
     Time send_time{};
@@ -45,6 +47,8 @@ class LeaderChannel {
   void send_attempt(std::uint64_t operation_id, Operation& operation);
   void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number, const Path& receiver,
                      RpcResult result);
+  void repeat_deferred_attempt(std::uint64_t operation_id, Operation& operation,
+                               const control::Response& deferral);
   void record_leader_answer(const control::Response& response);
   void handle_leader(const Path& path, const control::Response& response);
   void check_progress();
@@ -59,7 +63,7 @@ class LeaderChannel {
   LeaderFinder finder_;
   std::map<std::uint64_t, Operation> operations_;
   std::uint64_t operation_count_ = 0;
-  std::optional<Path> leader_path_;
+  std::optional<Path> leader_path_;  // To the leader itself, or to a gateway.
   Time leader_answer_time_{};
   std::optional<control::LeaderClock> leader_clock_;  // From the answer at that time.
 };

@@ -247,6 +247,10 @@ class RootClient::Implementation {
 RootClient::RootClient(Runtime& runtime, RootClientOptions options)
     : implementation_(std::make_unique<Implementation>(runtime, std::move(options))) {
   add_addresses(implementation_->options.seed_addresses);
+  if (const auto& addresses = implementation_->options.local_node_addresses; !addresses.empty()) {
+    implementation_->channel.get_finder().set_local_node(
+        addresses[runtime.generate_random() % addresses.size()]);
+  }
 }
 
 RootClient::~RootClient() = default;

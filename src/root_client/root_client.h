@@ -30,6 +30,8 @@ namespace ramvol {
 struct RootClientOptions {
   std::vector<Address> seed_addresses;  // Any nodes of the cluster.
   Duration operation_timeout = 8500ms;
+  // Of the nodes on this machine. One of them is the preferred gateway to the root leader.
+  std::vector<Address> local_node_addresses;
   // If seed_addresses comes from a file, its entries. Only the creation of a cluster needs them.
   std::vector<Seed> named_seeds;
   // The near_node of a creation that names none. It is dropped if the cluster has no such node.

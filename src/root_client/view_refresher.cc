@@ -1,5 +1,7 @@
 #include "root_client/view_refresher.h"
 
+#include <utility>
+
 #include "control/control_tuning.h"
 #include "control/limits.h"
 
@@ -27,7 +29,8 @@ void ViewRefresher::schedule_probe(Duration delay) {
   timers_.reschedule(probe_timer_, delay, [this] { send_probe(); });
 }
 
-// The nodes take turns, because a removed one may keep answering with its last view.
+// The node on this machine has the current view while it is a gateway. Otherwise the nodes take
+// turns, because a removed one may keep answering with its last view.
 void ViewRefresher::send_probe() {
   LeaderFinder& finder = channel_.get_finder();
   const std::vector<Address>& addresses = finder.get_addresses();
@@ -36,12 +39,19 @@ void ViewRefresher::send_probe() {
     return;
   }
   address_cursor_ %= addresses.size();
-  control::Request request;
+  const bool is_local = finder.get_local_node() && !std::exchange(has_local_probe_failed_, false);
+  control::Request request = is_local ? finder.make_local_probe() : control::Request();
   request.mutable_probe();
-  const Path path{addresses[address_cursor_]};
+  const Path path{is_local ? *finder.get_local_node() : addresses[address_cursor_]};
   channel_.get_rpc_channel().send_request(
       path, std::move(request), ControlTuning::kProbeTimeout,
-      [this, &finder, path](const RpcResult& result) {
+      [this, &finder, path, is_local](const RpcResult& result) {
+        if (is_local && !(result && result->has_probe() && result->has_leader_clock() &&
+                          result->probe().gateway_state() == control::GATEWAY_AVAILABLE)) {
+          has_local_probe_failed_ = true;
+          schedule_probe(0s);
+          return;
+        }
         if (result && result->has_probe()) {
           finder.add_view(result->probe().view());
         }

@@ -24,6 +24,7 @@ class ViewRefresher {
   TimerId probe_timer_;
   std::size_t address_cursor_;
   Backoff backoff_;
+  bool has_local_probe_failed_ = false;  // Then the next probe goes to another node.
 };
 
 }  // namespace ramvol

@@ -25,12 +25,14 @@ void Inviter::invite_node(Node& node, const control::ClusterView& view) {
 }
 
 void Inviter::handle_frame(ConnectionId connection_id, const Frame& frame) {
-  const std::optional<control::Envelope> envelope = parse_envelope(frame);
+  std::optional<control::Envelope> envelope = parse_envelope(frame);
   const bool has_result = connections_.at(connection_id).invited_node == nullptr;
   if (envelope && envelope->has_response() && !has_result) {
     finish_invitation(connection_id, envelope->response());
   } else if (envelope && envelope->has_report() && has_result) {
     handlers_.handle_report(connection_id, envelope->report());
+  } else if (envelope && envelope->caller().caller_id() != 0 && has_result) {
+    handlers_.handle_forwarded_request(connection_id, *envelope);
   }
 }
 

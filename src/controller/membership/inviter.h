@@ -17,6 +17,7 @@ class Inviter final : private ConnectionHandler {
   struct Handlers {
     std::function<void(Node&, const RpcResult&)> handle_result;  // Once for each invitation.
     std::function<void(ConnectionId, const control::NodeReport&)> handle_report;
+    std::function<void(ConnectionId, control::Envelope&)> handle_forwarded_request;
     std::function<void(ConnectionId)> handle_close;
   };
 

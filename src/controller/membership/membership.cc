@@ -21,7 +21,7 @@ Membership::Membership(ControllerContext& context, control::ClusterView view)
       state_(context.state),
       inviter_(context, {std::bind_front(&Membership::handle_probe_result, this),
                          std::bind_front(&Membership::handle_report, this),
-                         std::bind_front(&Membership::handle_close, this)}),
+                         std::ref(request_handler), std::ref(close_handler)}),
       invitations_(context, context.tuning.max_active_invitations,
                    std::bind_front(&Membership::invite_node, this)),
       inventory_pages_(context, context.tuning.max_active_inventory_pages,
@@ -116,7 +116,13 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     const Time now = context_.runtime.get_time();
     answer.set_is_leader_overloaded(context_.overload.is_overloaded(now) &&
                                     now - ControlTuning::kMaxAnswerInterval < context_.answer_time);
-    send_node_command(context_.runtime, connection_id, std::move(answer));
+    control::Envelope envelope;
+    *envelope.mutable_command() = std::move(answer);
+    if (context_.load.is_busy(now) &&
+        now - ControlTuning::kLeaderConfirmationTimeout < context_.answer_time) {
+      *envelope.mutable_leader_status() = context_.get_leader_status();
+    }
+    send_envelope(context_.runtime, connection_id, envelope);
   }
 }
 

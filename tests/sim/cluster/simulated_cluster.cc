@@ -87,6 +87,9 @@ SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
   if (options_.has_root && options.root_client.seed_addresses.empty()) {
     options.root_client.seed_addresses = get_seed_addresses();
   }
+  if (options.colocated_node != nullptr) {
+    options.root_client.local_node_addresses = {options.colocated_node->get_address()};
+  }
   options.secret = options.secret.value_or(secret_);
   options.root_client.max_initial_feature_level = options_.feature_level;
   SimulatedClient& client = clients_.emplace_back(

@@ -241,7 +241,11 @@ TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRootWithoutItsRecords) {
                    : FrameAction::kDeliver;
       });
   const VolumeId parent_id = create_parent("parent", "inherits");
-  const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
+  // A plan is replaced only once one of its nodes has answered, so one must be no root voter.
+  const VolumeId clone_id =
+      create_files_volume({.name = "clone", .near_node = "node-9", .parent_name = "parent"})
+          .value()
+          .volume_id;
   ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
   network.set_frame_filter({});
 

@@ -16,6 +16,9 @@ using testing::HasSubstr;
 struct LeaseScenario : CloneScenario {
   explicit LeaseScenario(ClusterOptions options = {.node_count = 11}) : CloneScenario(options) {
     cluster.advance_time(2s);
+    // A change starts with a probe, from whose answer the operator learns of the nodes that have
+    // joined since `cluster init`.
+    EXPECT_OK(call_root(&RootClient::drain_node, "node-0", false));
   }
 
   Nodes list_nodes(std::size_t first_index, std::size_t end_index) {

@@ -1,4 +1,5 @@
-// A new client of a root leader that has a backlog, and so is late with its handshake.
+// A new client of a root leader that has a backlog, and so is late with its handshake. Below
+// kGatewayFeatureLevel, every client connects to the leader.
 #include <set>
 
 #include "sim/scenarios/root_scenario.h"
@@ -8,6 +9,8 @@ namespace {
 
 class RootBacklog : public testing::Test, protected RootScenario {
  protected:
+  RootBacklog() : RootScenario({.node_count = 7, .feature_level = kGatewayFeatureLevel - 1}) {}
+
   // Keeps more requests open than the leader works on, until the test ends.
   void start_burst() {
     ASSERT_OK(create_volume("volume"));

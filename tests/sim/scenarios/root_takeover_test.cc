@@ -178,6 +178,7 @@ TEST_F(RootTest, ARetriedCreationGetsItsFirstAnswerAfterADeletionAndAFailover) {
   cluster.advance_time(100ms);
   network.set_frame_filter({});
   cluster.get_leader(get_root_id()).kill_anchor();
+  network.reset_connections(client);  // Its gateway has answered, and so interrupts nothing.
 
   const VolumeRoute route = creation.wait_for_result().value();
   EXPECT_EQ(route.volume_id, volume_id);

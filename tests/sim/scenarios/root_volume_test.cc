@@ -148,7 +148,11 @@ TEST(RootVolumes, RefusesACreationWithTwoNodesAndLeavesNothingBehind) {
   RootScenario scenario({.node_count = 3});
   SimulatedNode& node = *scenario.get_voters(scenario.get_root_id())[1];
   node.pause_host();
-  EXPECT_ERROR(scenario.create_volume("volume"), ErrorCode::kNoQuorum);
+  // The paused node may be the operator's gateway, and an attempt that it holds has no outcome.
+  SimulatedClient& client = scenario.cluster.add_client();
+  EXPECT_ERROR(client.call_root(&RootClient::create_volume, CreateVolumeOptions{"volume", {kMiB}})
+                   .wait_for_result(),
+               ErrorCode::kNoQuorum);
   node.resume_host();
   ASSERT_TRUE(scenario.wait_until_settled(3s));
   EXPECT_ERROR(scenario.call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);

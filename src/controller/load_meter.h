@@ -1,0 +1,36 @@
+// Tells whether the root leader is busy: whether it answers so many requests that it and the nodes
+// should save messages at the expense of latency (docs/design/gateway.md). Not thread-safe.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace ramvol {
+
+class LoadMeter {
+ public:
+  explicit LoadMeter(std::uint32_t busy_answer_count) : busy_answer_count_(busy_answer_count) {}
+
+  void record_answer(Time now) {
+    if (now >= interval_end_time_) {
+      interval_end_time_ = now + kInterval;
+      answer_count_ = 0;
+    }
+    if (++answer_count_ >= busy_answer_count_) {
+      busy_end_time_ = interval_end_time_ + kInterval;
+    }
+  }
+
+  [[nodiscard]] bool is_busy(Time now) const { return now < busy_end_time_; }
+
+ private:
+  static constexpr Duration kInterval = 1s;
+
+  std::uint32_t busy_answer_count_;  // In one interval.
+  std::uint32_t answer_count_ = 0;
+  Time interval_end_time_ = Time::min();
+  Time busy_end_time_ = Time::min();
+};
+
+}  // namespace ramvol
