@@ -23,6 +23,9 @@ inline Result<void> check_volume_owner(const VolumeRoute& route) {
   if (route.parameters.ttl != kTemporaryVolumeTtl || route.is_created) {
     return {};
   }
+  if (route.parameters.is_private()) {
+    return make_private_volume_error(route);
+  }
   return make_error(ErrorCode::kBusy,
                     "volume \"{}\" is a temporary volume of another job, as from `ramvol run "
                     "--rm`. It is deleted when that job ends, or within 30 s of a kill unless it "

@@ -67,6 +67,9 @@ std::string format_qualified_name(const std::string& tenant_name, const std::str
 std::string get_display_name(const control::NodeSummary& node) { return node.name(); }
 
 std::string get_display_name(const control::VolumeSummary& volume) {
+  if (!volume.output_name().empty()) {
+    return "a job's output " + format_qualified_name(volume.tenant(), volume.output_name());
+  }
   if (!volume.clone_key().empty()) {
     return "a job's clone of cache " + format_qualified_name(volume.tenant(), volume.clone_key());
   }

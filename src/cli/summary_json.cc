@@ -94,6 +94,7 @@ Json convert_to_json(const control::VolumeSummary& volume) {
           {"deleted", volume.deleted()},
           {"cache_key", convert_empty_to_null(volume.cache_key())},
           {"clone_key", convert_empty_to_null(volume.clone_key())},
+          {"output_name", convert_empty_to_null(volume.output_name())},
           {"possibly_incomplete", volume.possibly_incomplete()},
           {"ttl_seconds", volume.ttl_ns() == 0
                               ? Json()

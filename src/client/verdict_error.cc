@@ -13,6 +13,9 @@ Result<Reply> check_verdict(const VolumeRoute& route, const Result<Reply>& reply
   const ClientResponse& response = reply->response;
   switch (response.verdict) {
     case Verdict::kBusy:
+      if (route.parameters.is_private()) {
+        return make_private_volume_error(route);
+      }
       return make_error(
           ErrorCode::kBusy,
           "volume \"{}\" is attached by writer \"{}\" (writer_term={}), with {:.1f} s "

@@ -49,6 +49,8 @@ struct ControlTuning {
 
   // The root leader counts as busy at this rate of answers. See LoadMeter.
   std::uint32_t busy_answers_per_second = 256;
+  // The root aborts a sealed output that its job has not published within this time.
+  Duration publication_timeout = 30s;
 
   std::uint32_t cell_size = 33;            // Unless `cluster init` has set one.
   std::uint32_t max_copies_per_node = 16;  // Rebuilds that have one node as their target.

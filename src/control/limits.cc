@@ -100,6 +100,17 @@ Result<void> validate_publish_request(const control::PublishCacheRequest& reques
   return validate_ttl(Duration(request.ttl_ns()));
 }
 
+Result<void> validate_output_request(const control::CreateVolumeRequest& request) {
+  const std::string& name = request.label().output_name();
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  if (!request.label().name().starts_with(kUnpublishedNamePrefix) || request.has_source() ||
+      request.accepts_existing() || decode_record<VolumeParameters>(request.parameters()).ttl == 0s) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "output={} must be a new, empty volume with a generated name and a ttl", name);
+  }
+  return {};
+}
+
 Result<void> validate_upgrade_request(const control::StartUpgradeRequest& request) {
   const std::string& path = request.daemon_path();
   if (!path.starts_with('/') || path.size() > kMaxDaemonPathLength ||

@@ -12,6 +12,8 @@ namespace ramvol {
 
 inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxVolumeNameLength = 128;
+// An output has this prefix and 16 random hexadecimal digits as its name, until its publication.
+inline constexpr std::string_view kUnpublishedNamePrefix = "unpublished.";
 inline constexpr std::size_t kMaxDaemonPathLength = 1024;
 inline constexpr int kMaxNearAddressCount = 64;
 inline constexpr std::size_t kMaxNodeCount = 2000;
@@ -53,6 +55,8 @@ Result<void> validate_volume_parameters(const VolumeParameters& parameters);
 Result<void> validate_create_request(const control::CreateVolumeRequest& request);
 
 Result<void> validate_publish_request(const control::PublishCacheRequest& request);
+// Of a create_output, which must also pass validate_create_request().
+Result<void> validate_output_request(const control::CreateVolumeRequest& request);
 
 Result<void> validate_upgrade_request(const control::StartUpgradeRequest& request);
 

@@ -26,6 +26,8 @@ inline RequestClass get_request_class(const control::Request& request) {
     case control::Request::kDeleteCache:
     case control::Request::kInspectVolumeName:
     case control::Request::kCreateToken:
+    case control::Request::kCreateOutput:
+    case control::Request::kPublishOutput:
       return RequestClass::kVolume;
     case control::Request::kListVolumesAfter:
     case control::Request::kListCachesAfter:

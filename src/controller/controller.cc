@@ -14,6 +14,7 @@
 #include "controller/access/propagation.h"
 #include "controller/access/request_access.h"
 #include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/output_publisher.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/membership/replica_reports.h"
 #include "controller/membership/volume_refresh.h"
@@ -35,7 +36,7 @@ bool uses_names(const control::Request& request) {
          request.has_create_tenant() || request.has_update_tenant() ||
          request.has_delete_tenant_id() || request.has_find_tenant_name() ||
          request.has_list_tenants_after() || request.has_create_token() ||
-         request.has_list_tokens_after() || request.has_rotate_secret();
+         request.has_list_tokens_after() || request.has_rotate_secret() || request.has_create_output() || request.has_publish_output();
 }
 
 }  // namespace
@@ -333,6 +334,9 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kFindCacheKey:
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);
+    case control::Request::kCreateOutput:
+    case control::Request::kPublishOutput:
+      return start_output_request(origin, request, timeout);
     case control::Request::kDeleteVolumeId:
       return delete_volume_by_id(origin, VolumeId{request.delete_volume_id()});
     case control::Request::kInspectVolumeName:
@@ -403,9 +407,11 @@ void Controller::create_volume(const RequestOrigin& origin,
   const Time deadline = context_.runtime.get_time() + timeout;
   pending_answers_.add_step(
       timeout, [=, this, refresh = VolumeRefresh(parts_->membership)](bool is_overdue) mutable {
-        Volume* volume = state_.find_volume_by_name(get_qualified_name(request.label()));
+        const control::VolumeLabel& label = request.label();
+        Volume* volume = state_.find_volume_by_name(
+            {TenantId{label.tenant_id()}, is_output_request(request) ? label.output_name() : label.name()});
         if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
-            volume->parameters.ttl > 0s && !request.accepts_existing() &&
+            volume->parameters.ttl > 0s && !request.accepts_existing() && !request.replaces_output() &&
             volume->find_leader() != nullptr && !is_overdue) {
           refresh.request_reports(*volume);
           if (volume->is_retired) {
@@ -434,6 +440,7 @@ Result<Volume*> Controller::find_active_volume(const QualifiedName& name) {
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(name.name));
   Volume* volume = state_.find_volume_by_name(name);
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE) {
+    RAMVOL_RETURN_IF_ERROR(check_inherited_outputs(state_, name, context_.runtime.get_time()));
     return make_unknown_volume_error(state_, name.name);
   }
   return volume;

@@ -97,12 +97,18 @@ class Controller {
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,
                              std::function<void(control::Response&)> fill_response);
 
-  // In replicated_answers.cc. Both answer once every recovery of the root will know of the change.
+  // In replicated_answers.cc. They answer once every recovery of the root will know of the change.
   void respond_after_deletion(const RequestOrigin& origin, VolumeId volume_id);
   // `version_id` is that of a publication.
   void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
                                 std::optional<VolumeId> version_id);
+  // `replaced_id` is 0 if the output has replaced no volume.
+  void respond_after_publication(const RequestOrigin& origin, VolumeId output_id, VolumeId replaced_id);
   void expedite_change(Volume& volume);
+
+  // In output_requests.cc.
+  void start_output_request(const RequestOrigin& origin, const control::Request& request,
+                            Duration timeout);
 
   // In access_requests.cc.
   void start_access_request(const RequestOrigin& origin, const control::Request& request);

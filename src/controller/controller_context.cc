@@ -20,7 +20,12 @@ control::Route encode_own_route(const Volume& volume) {
   control::Route route;
   route.set_volume_id(get_value(volume.volume_id));
   route.set_name(volume.get_name());
-  route.set_parameters(encode_record(volume.parameters));
+  VolumeParameters parameters = volume.parameters;
+  // A client of release 0.3.0 takes the privacy for a part of is_deleted. It has no effect after the seal.
+  if (volume.label.output_publication_id() != 0) {
+    parameters.privacy = Privacy::kShared;
+  }
+  route.set_parameters(encode_record(parameters));
   route.set_configuration(encode_configuration(volume.get_configuration()));
   route.set_has_dropped_layers(volume.parameters.layer_count == 0 &&
                                !volume.lineage.layer_ids().empty());

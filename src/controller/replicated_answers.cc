@@ -64,6 +64,24 @@ void Controller::respond_after_deletion(const RequestOrigin& origin, VolumeId vo
   });
 }
 
+// The silent nodes of the replaced volume fail no publication: a recovered root gives the name to
+// the volume with the higher id, which is the output.
+void Controller::respond_after_publication(const RequestOrigin& origin, VolumeId output_id,
+                                           VolumeId replaced_id) {
+  for (const VolumeId volume_id : {output_id, replaced_id}) {
+    if (Volume* volume = state_.find_volume(volume_id)) {
+      expedite_change(*volume);
+    }
+  }
+  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
+    if ((expects_report(state_, output_id) || expects_report(state_, replaced_id)) && !is_overdue) {
+      return false;
+    }
+    context_.respond_done(origin, check_replication(state_, output_id));
+    return true;
+  });
+}
+
 // Waiting for silent nodes would make an unavailable version irreplaceable. Instead the lease's
 // grantors store that a version has missed its end, and a recovery then restores no key.
 void Controller::respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,

@@ -126,6 +126,8 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
   summary.set_deleted(volume.parameters.is_deleted != 0);
   if (const QualifiedName* key = state_.get_caches().find_key(volume.volume_id)) {
     summary.set_cache_key(key->name);
+  } else if (volume.parameters.is_unpublished_output()) {
+    summary.set_output_name(volume.label.output_name());
   } else if (!volume.lineage.watched_keys().empty()) {
     summary.set_clone_key(volume.lineage.watched_keys(0));
   }

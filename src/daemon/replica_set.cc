@@ -191,9 +191,7 @@ void ReplicaSet::update_replica(VolumeId volume_id, const VolumeParameters& para
   reserved_bytes_ -= get_reservation_bytes(current);
   current = merge_parameters(current, parameters);
   reserved_bytes_ += get_reservation_bytes(current);
-  ReplicaStore& store = replica->get_store();
-  store.identity.update([&](ReplicaIdentity& identity) { identity.parameters = current; });
-  store.commit();
+  replica->update_parameters(current);
 }
 
 void ReplicaSet::update_label(VolumeId volume_id, std::string_view label) {

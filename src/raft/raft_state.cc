@@ -160,8 +160,9 @@ void RaftState::clear_time_gap(GroupTime time) {
 
 bool RaftState::has_ttl_left() const {
   const Duration ttl = store.identity->parameters.ttl;
-  return ttl > Duration::zero() &&
-         get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl;
+  return awaits_publication(store.identity->parameters, store.get_volume_state()) ||
+         (ttl > Duration::zero() &&
+         get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl);
 }
 
 bool RaftState::is_after_renewals(std::optional<GroupTime> time) const {

@@ -69,7 +69,7 @@ class RaftState {
   void clear_time_gap(GroupTime time);
   // Returns whether the volume's ttl has yet to pass on this node's own clock.
   [[nodiscard]] bool has_ttl_left() const;
-  // Makes has_ttl_left() count from now, in the open transaction that installs a copied state.
+  // Makes has_ttl_left() count from now. Joins the open transaction.
   void restart_local_ttl();
 
   // Returns a message from this replica in its current term.

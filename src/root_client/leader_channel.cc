@@ -18,7 +18,7 @@ bool is_mutation(const control::Request& request) {
          request.has_remove_unknown_nodes() || request.has_release_names() ||
          request.has_create_tenant() || request.has_update_tenant() ||
          request.has_delete_tenant_id() || request.has_revoke_token_id() ||
-         request.has_rotate_secret();
+         request.has_rotate_secret() || request.has_create_output() || request.has_publish_output();
 }
 
 // Tells the leader that an earlier attempt may have taken effect, after `first_sequence`.
@@ -29,6 +29,8 @@ void mark_as_retry(control::Request& request, std::uint64_t first_sequence) {
     request.mutable_clone_volume()->set_min_created_id(first_sequence);
   } else if (request.has_publish_cache()) {
     request.mutable_publish_cache()->set_is_retry(true);
+  } else if (request.has_publish_output()) {
+    request.mutable_publish_output()->set_is_retry(true);
   }
 }
 

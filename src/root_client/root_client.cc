@@ -60,7 +60,7 @@ bool is_within_tenant(const control::Request& request) {
          request.has_inspect_volume_name() || request.has_list_volumes_after() ||
          request.has_publish_cache() || request.has_delete_cache() ||
          request.has_find_cache_key() || request.has_list_caches_after() ||
-         request.has_create_token();
+         request.has_create_token() || request.has_create_output() || request.has_publish_output();
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -371,6 +371,37 @@ void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Durat
   publish.set_ttl_ns(key_ttl.count());
   const Result<void> validation = validate_publish_request(publish);
   implementation_->call_leader(validation, std::move(request), discard_response,
+                               std::move(callback));
+}
+
+void RootClient::create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback) {
+  call_near_default_node(options, implementation_->options.default_near_node, std::move(callback),
+                         std::bind_front(&RootClient::request_output, this));
+}
+
+void RootClient::request_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback) {
+  control::Request request;
+  control::CreateVolumeRequest& create = *request.mutable_create_output() =
+      implementation_->encode_creation(
+          {.name = fmt::format("{}{:016x}", kUnpublishedNamePrefix, implementation_->runtime.generate_random()),
+           .parameters = options.parameters,
+           .near_node = options.near_node,
+           .near_addresses = options.near_addresses});
+  create.mutable_label()->set_output_name(options.name);
+  create.set_replaces_output(options.replaces_existing);
+  const Result<void> validation =
+      validate_output_request(create).and_then([&] { return validate_create_request(create); });
+  implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));
+}
+
+void RootClient::publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
+                                Callback<void> callback) {
+  control::Request request;
+  control::PublishOutputRequest& publish = *request.mutable_publish_output();
+  publish.set_name(name);
+  publish.set_volume_id(get_value(volume_id));
+  publish.set_ttl_ns(ttl.count());
+  implementation_->call_leader(validate_volume_name(name), std::move(request), discard_response,
                                std::move(callback));
 }
 

@@ -68,6 +68,15 @@ struct CloneCacheOptions {
   std::vector<Address> near_addresses;
 };
 
+struct CreateOutputOptions {
+  std::string name;  // That the publication gives it.
+  // The ttl deletes the volume unless it is sealed, and is replaced by that of the publication.
+  VolumeParameters parameters;
+  bool replaces_existing = false;  // Otherwise an existing name is kAlreadyExists.
+  std::string near_node;
+  std::vector<Address> near_addresses;
+};
+
 struct CacheClone {
   VolumeRoute route;
   std::optional<std::string> restored_key;  // Without it, the volume is empty and has no layers.
@@ -137,6 +146,15 @@ class RootClient : public VolumeLocator {
   // Fails with kNotFound if the clone's first or restored key was deleted after its creation.
   void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                      Callback<void> callback);
+
+  // Creates an empty private volume with a generated name. See docs/design/private-volumes.md.
+  void create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
+
+  // Gives the sealed output its `name`, and a `ttl` that counts from now. kAlreadyExists means that
+  // the name has changed since the creation, and that the output is deleted. After any error but
+  // kUnknownOutcome, this call has not published the output and never will.
+  void publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
+                      Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);
@@ -216,6 +234,7 @@ class RootClient : public VolumeLocator {
 
   void request_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
   void request_cache_clone(const CloneCacheOptions& options, Callback<CacheClone> callback);
+  void request_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
   void send_request(control::Request request, Time start_time,
                     Callback<control::Response> callback);
   [[nodiscard]] Runtime& get_runtime() const;

@@ -117,6 +117,7 @@ void Proposer::propose_retirement() {
   Leader* leader = raft_.get_leader();
   const VolumeState& state = store_.get_volume_state();
   if (leader == nullptr || state.is_retired != 0 ||
+      awaits_publication(store_.identity->parameters, state) ||
       !is_ttl_over(state, store_.identity->parameters.ttl, raft_.get_state().get_group_time())) {
     retirement_round_.reset();
   } else if (!retirement_round_) {

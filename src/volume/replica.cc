@@ -18,6 +18,11 @@ bool needs_attachment(RequestType type) {
          type == RequestType::kRenewReader || type == RequestType::kPollSession;
 }
 
+bool is_reader_service_request(RequestType type) {
+  return type == RequestType::kWatch || type == RequestType::kReportFiles ||
+         type == RequestType::kPollSession;
+}
+
 }  // namespace
 
 Replica::Replica(VolumeContext& context, SlotIndex slot_index)
@@ -44,6 +49,16 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   if (store_.identity->parameters.ttl == kPartialCopyTtl && needs_complete_copy(request)) {
     return responder_.send_response(requester, Verdict::kBusy,
                                     to_bytes(std::string_view("volume salvage")));
+  }
+  // This replica may lack the seal, so only a confirmed read may refuse a reader.
+  if (excludes_readers(store_.identity->parameters, store_.get_volume_state())) {
+    if (request.type == RequestType::kRenewReader) {
+      return read_queue_.add_read(requester, {.type = request.type}, {});
+    }
+    if (is_reader_service_request(request.type)) {
+      return responder_.send_response(
+          requester, raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader);
+    }
   }
   switch (request.type) {
     case RequestType::kProbe:
@@ -177,7 +192,8 @@ void Replica::handle_read(ReadQueue& queue, const Requester& requester,
     read_time_ = raft_.get_state().get_group_time();
     // A read without extents may only be an operator's inspection.
     if (&queue == &read_queue_ && request.writer_term == WriterTerm{} &&
-        (request.extent_count > 0 || requester.asks_for_parameters)) {
+        (request.extent_count > 0 || requester.asks_for_parameters) &&
+        !excludes_readers(store_.identity->parameters, store_.get_volume_state())) {
       raft_.get_state().record_reader(read_time_);
     }
     queue.add_read(requester, request, extents);
@@ -237,6 +253,14 @@ void Replica::handle_salvage(const Requester& requester, const ClientRequest& re
   chunk.snapshot.state.feature_level = 0;
   chunk.sessions.clear();
   responder_.send_response(requester, Verdict::kOk, encode_copy_chunk(chunk), parts);
+}
+
+void Replica::update_parameters(const VolumeParameters& parameters) {
+  if (store_.identity->parameters.is_unpublished_output() && !parameters.is_unpublished_output()) {
+    raft_.get_state().restart_local_ttl();  // The ttl of an output counts from its publication.
+  }
+  store_.identity.update([&](ReplicaIdentity& identity) { identity.parameters = parameters; });
+  store_.commit();
 }
 
 void Replica::tick(bool is_heartbeat_due) {

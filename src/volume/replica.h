@@ -31,6 +31,9 @@ class Replica {
   // Proposes a batch of the root group, which has no attachment.
   void propose_unfenced_write(const Requester& requester, const WriteBatch& batch, Bytes body);
 
+  // Stores `parameters`, which the caller has merged with the current ones.
+  void update_parameters(const VolumeParameters& parameters);
+
   void tick(bool is_heartbeat_due);
 
   // Returns whether the ticks between heartbeats may be skipped, until the next event or

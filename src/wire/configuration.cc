@@ -45,7 +45,10 @@ VolumeParameters merge_parameters(const VolumeParameters& current, VolumeParamet
   update.size_bytes = std::max(update.size_bytes, current.size_bytes);
   update.layer_count = std::min(update.layer_count, current.layer_count);
   update.is_deleted |= current.is_deleted;
-  update.privacy = std::max(update.privacy, current.privacy);
+  if (update.privacy < current.privacy) {  // The update precedes the publication and its ttl.
+    update.privacy = current.privacy;
+    update.ttl = current.ttl;
+  }
   update.sealed_page_count = std::max(update.sealed_page_count, current.sealed_page_count);
   return update;
 }

@@ -104,7 +104,7 @@ struct VolumeParameters {
 };
 
 // Returns `update`, except for the changes that can only be stale: a volume never shrinks, and
-// never regains its layers, its name or its reservation.
+// never regains its layers, its name or its reservation, and no publication is undone.
 VolumeParameters merge_parameters(const VolumeParameters& current, VolumeParameters update);
 
 static_assert(Record<Configuration> && Record<VolumeParameters>);

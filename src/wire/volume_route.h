@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "wire/configuration.h"
 
 namespace ramvol {
@@ -29,6 +30,14 @@ struct VolumeRoute {
 
   [[nodiscard]] bool is_layer() const { return clone_id != VolumeId{}; }
 };
+
+// The refusal of a reader, of a second writer, or of a seal by anyone but the writer.
+inline tl::unexpected<Error> make_private_volume_error(const VolumeRoute& route) {
+  return make_error(ErrorCode::kBusy,
+                    "volume \"{}\" is the private directory of a job, which nobody else can use "
+                    "before that job has published it",
+                    route.name);
+}
 
 // Returns what ends the body of a ClientRequest: nothing for a credential that needs no such key.
 inline Bytes get_key_bytes(const VolumeKey& volume_key) {

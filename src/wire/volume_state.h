@@ -58,6 +58,16 @@ struct VolumeState {
   std::uint16_t feature_level = 0;
 };
 
+// Returns whether the volume is private and not sealed, so that only its writer may read it.
+inline bool excludes_readers(const VolumeParameters& parameters, const VolumeState& state) {
+  return parameters.is_private() && state.is_sealed == 0;
+}
+
+// Returns whether the volume is a sealed output without its name. Only the root may end it.
+inline bool awaits_publication(const VolumeParameters& parameters, const VolumeState& state) {
+  return parameters.is_unpublished_output() && state.is_sealed != 0;
+}
+
 // The replicated state that kGroupFeatureLevel adds, since the layout of VolumeState is fixed by
 // release 0.3.0. It has its default value until the group applies its kFeatureLevel entry. A copy
 // pass captures and installs it together with the VolumeState.

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "control/encoding.h"
+#include "control/limits.h"
 
 namespace ramvol {
 namespace {
@@ -19,10 +20,10 @@ bool has_hexadecimal_suffix(std::string_view name, std::string_view prefix) {
          std::ranges::all_of(name.substr(prefix.size(), kMinDigitCount), absl::ascii_isxdigit);
 }
 
-// The clones of caches, and the deleted volumes that remain as layers, have such names. They say
-// nothing about the content, so a pattern that happens to match one must give no access.
+// The clones of caches, unpublished outputs, and the deleted volumes that remain as layers, have
+// such names. They say nothing about the content, so a pattern that happens to match one must give no access.
 bool is_generated_name(std::string_view name) {
-  return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.");
+  return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.") || has_hexadecimal_suffix(name, kUnpublishedNamePrefix);
 }
 
 Resource describe_volume(const Volume& volume) {
@@ -100,14 +101,18 @@ class RequestAuthorizer {
     for (const std::string& key : source.cache_keys()) {
       RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kRead, key));
     }
+    const std::string& output_name = request.label().output_name();
+    if (!output_name.empty()) {
+      RAMVOL_RETURN_IF_ERROR(authorize_name(Action::kWrite, output_name));
+    }
     const std::string& name = request.label().name();
     if (!is_generated_name(name)) {
       return authorize_name(Action::kWrite, name);
     }
     const Duration ttl = decode_record<VolumeParameters>(request.parameters()).ttl;
-    const bool is_private_clone = request.has_source() && source.parent_name().empty() &&
+    const bool is_private = (!output_name.empty() || (request.has_source() && source.parent_name().empty())) &&
                                   ttl > Duration::zero() && ttl <= kMaxPrivateCloneTtl;
-    return authorize_tenant(is_private_clone ? Action::kUseTenant : Action::kAccessAllNames);
+    return authorize_tenant(is_private ? Action::kUseTenant : Action::kAccessAllNames);
   }
 
   Result<void> authorize_update(VolumeId volume_id) const {
@@ -123,6 +128,11 @@ class RequestAuthorizer {
     return authorize_id(Action::kWrite, VolumeId{request.volume_id()});
   }
 
+  Result<void> authorize_publication(const control::PublishOutputRequest& request) const {
+    RAMVOL_RETURN_IF_ERROR(authorize_name(Action::kWrite, request.name()));
+    return authorize_id_unless_deleted(Action::kWrite, VolumeId{request.volume_id()});
+  }
+
   // A tenant's token does not learn whether another tenant has `name`.
   Result<void> authorize_tenant_name(const std::string& name) const {
     const Tenant* tenant = state_.get_tenants().find_tenant_by_name(name);
@@ -135,6 +145,19 @@ class RequestAuthorizer {
   const Claims& claims_;
   TenantId tenant_id_;
 };
+
+control::CreateVolumeRequest* find_creation(control::Request& request) {
+  switch (request.body_case()) {
+    case control::Request::kCreateVolume:
+      return request.mutable_create_volume();
+    case control::Request::kCloneVolume:
+      return request.mutable_clone_volume();
+    case control::Request::kCreateOutput:
+      return request.mutable_create_output();
+    default:
+      return nullptr;
+  }
+}
 
 // An operator may still select a deleted tenant whose volumes a recovered root has found.
 Result<void> check_tenant(ClusterState& state, const Claims& claims, TenantId tenant_id) {
@@ -161,10 +184,11 @@ void bind_request_to_caller(ClusterState& state, const Claims& claims, control::
   } else if (claims.role == Role::kTenant) {
     request.set_tenant_id(get_value(claims.tenant_id));
   }
-  if (request.has_create_volume() || request.has_clone_volume()) {
-    control::VolumeLabel& label = *(request.has_create_volume() ? request.mutable_create_volume()
-                                                                : request.mutable_clone_volume())
-                                       ->mutable_label();
+  if (control::CreateVolumeRequest* creation = find_creation(request)) {
+    control::VolumeLabel& label = *creation->mutable_label();
+    if (!request.has_create_output()) {
+      label.clear_output_name();
+    }
     label.set_tenant_id(request.tenant_id());
     label.set_creator_id(get_value(claims.token_id));
   }
@@ -183,6 +207,10 @@ Result<void> authorize_request(ClusterState& state, const Claims& claims,
       return authorizer.authorize_creation(request.create_volume());
     case control::Request::kCloneVolume:
       return authorizer.authorize_creation(request.clone_volume());
+    case control::Request::kCreateOutput:
+      return authorizer.authorize_creation(request.create_output());
+    case control::Request::kPublishOutput:
+      return authorizer.authorize_publication(request.publish_output());
     case control::Request::kDeleteVolumeId:
       return authorizer.authorize_id_unless_deleted(Action::kWrite,
                                                     VolumeId{request.delete_volume_id()});

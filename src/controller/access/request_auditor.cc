@@ -45,6 +45,12 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
       return {.action = "publish_cache",
               .name = request.publish_cache().key(),
               .volume_id = VolumeId{request.publish_cache().volume_id()}};
+    case control::Request::kCreateOutput:
+      return {.action = "create_output", .name = request.create_output().label().output_name()};
+    case control::Request::kPublishOutput:
+      return {.action = "publish_output",
+              .name = request.publish_output().name(),
+              .volume_id = VolumeId{request.publish_output().volume_id()}};
     case control::Request::kDeleteCache:
       return {.action = "delete_cache", .name = request.delete_cache().key()};
     case control::Request::kCreateTenant:

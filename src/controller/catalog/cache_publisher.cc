@@ -85,6 +85,11 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
                       "reported that it is a sealed files volume",
                       volume->get_name(), request.key());
   }
+  if (volume->parameters.is_unpublished_output()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} cannot become the version of cache key={}: it is an output",
+                      volume->get_name(), request.key());
+  }
   RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
   release_version(state, {tenant_id, request.key()});
   control::CacheRecord record;

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
@@ -125,6 +126,11 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
 
 Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& request,
                         const CloneTiming& timing) {
+  if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
+    auto parameters = decode_record<VolumeParameters>(request.parameters());
+    parameters.privacy = Privacy::kPrivate;
+    request.set_parameters(encode_record(parameters));
+  }
   std::uint32_t skipped_key_bits = 0;
   for (int index = 0; index < request.source().cache_keys_size(); ++index) {
     const QualifiedName key = qualify_source(request, request.source().cache_keys(index));

@@ -12,6 +12,7 @@
 #include "control/limits.h"
 #include "control/state_names.h"
 #include "controller/catalog/clone_source.h"
+#include "controller/catalog/output_publisher.h"
 #include "controller/catalog/tenant_quota.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/recovery/recovery_tracker.h"
@@ -29,10 +30,10 @@ bool has_failed_node(const PlacedReplica& replica) {
   return !replica.observation && !replica.node->is_available();
 }
 
-// That holds for the clone of a cache.
+// That holds for an output, and for the clone of a cache.
 bool has_random_name(const control::CreateVolumeRequest& request) {
-  return request.has_source() && request.source().parent_name().empty() &&
-         request.source().layer_ids().empty();
+  return is_output_request(request) || (request.has_source() && request.source().parent_name().empty() &&
+         request.source().layer_ids().empty());
 }
 
 // The root volume grows after its voters' capacity has been reserved. A small excess comes out of
@@ -212,7 +213,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
   Waiter& waiter = creation.waiters.front();
   const std::string& near_name = waiter.request.near_node();
   const Time now = context_.runtime.get_time();
-  const auto lineage = resolve_clone_source(state_, waiter.request,
+  const auto lineage = is_output_request(waiter.request) ? prepare_output(state_, waiter.request, now) : resolve_clone_source(state_, waiter.request,
                                             {.now = now,
                                              .is_warming_up = membership_.is_warming_up(),
                                              .may_wait = now + kPlanTime < waiter.deadline});
@@ -230,6 +231,8 @@ bool VolumeCreator::start_plan(Creation& creation) {
     return false;
   } else if (!state_.frees_unknown_names() && !has_random_name(waiter.request)) {
     refusal = make_unknown_volume_error(state_, waiter.request.label().name());
+  } else if (const Result<void> check = check_inherited_outputs(state_, get_qualified_name(waiter.request.label()), now); !check) {
+    refusal = check;
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);
   } else if (const Node* voter = find_full_root_voter(state_)) {
@@ -313,6 +316,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
   volume.label.set_name(request.label().name());
   volume.label.set_tenant_id(request.label().tenant_id());
   volume.label.set_creator_id(request.label().creator_id());
+  volume.label.set_output_name(request.label().output_name());
   volume.label.set_possibly_incomplete(request.label().possibly_incomplete());
 
   // The first replica leads term 1.

@@ -54,9 +54,21 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
   });
 }
 
+// An output that was created before `sequence` can no longer be published under the volume's name.
+void record_name_end(ClusterState& state, const Volume& volume, std::uint64_t sequence) {
+  if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0) {
+    state.get_key_deletions().record_deletion(
+        volume.qualify_name(make_generation_key(volume.get_name())), sequence);
+  }
+}
+
 }  // namespace
 
 void delete_volume(ClusterState& state, Volume& volume) {
+  // The name keeps the generation at which this volume got it, so the end of a ttl fails no job
+  // that was to replace the volume.
+  record_name_end(state, volume,
+                  std::max(get_value(volume.volume_id), volume.label.output_publication_id()));
   if (volume.phase == control::PHASE_ACTIVE && may_have_reference(state, volume)) {
     retain_as_layer(state, volume);
     if (state.get_clone_ids(volume.volume_id).empty() &&
@@ -68,7 +80,8 @@ void delete_volume(ClusterState& state, Volume& volume) {
       // Only its job knows the name of an unpublished cache clone, so a retry may create another.
       volume.answers_retries |= volume.phase == control::PHASE_ACTIVE &&
                                 !volume.request_key.empty() &&
-                                volume.lineage.watched_keys().empty();
+                                (volume.lineage.watched_keys().empty() ||
+                                 volume.parameters.is_unpublished_output());
       volume.phase = control::PHASE_DELETED;
     });
   }
@@ -80,6 +93,7 @@ void delete_expired_volume(ClusterState& state, Volume& volume) {
 }
 
 void delete_volume_on_request(ClusterState& state, Volume& volume) {
+  record_name_end(state, volume, state.get_next_sequence());
   if (state.get_feature_level() >= kCloneFeatureLevel &&
       state.is_from_earlier_epoch(volume.volume_id)) {
     state.update_volume(volume, [&] { volume.lineage.set_is_deleted_on_request(true); });

@@ -83,6 +83,11 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
         "deleted when nothing refers to it",
         volume.get_name());
   }
+  if (volume.parameters.is_unpublished_output() && request.has_ttl_ns() &&
+      !is_salvage_update(state, request)) {
+    return make_error(ErrorCode::kBusy, "volume={} gets its ttl when its job publishes it as {}",
+                      volume.get_name(), volume.label.output_name());
+  }
   if (volume.parameters.ttl == kPartialCopyTtl && !request.is_salvage()) {
     return make_error(ErrorCode::kBusy,
                       "volume={} cannot be updated: it is the partial copy of a salvage",
@@ -159,7 +164,8 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
         !has_current_parameters(volume, replica) &&
         std::exchange(replica.update_session_id, node.session_id) != node.session_id;
     const bool needs_label =
-        (key != nullptr || volume.lineage.is_renamed()) &&
+        (key != nullptr || volume.lineage.is_renamed() ||
+         replica.observation->parameters.privacy < volume.parameters.privacy) &&
         std::exchange(replica.label_session_id, node.session_id) != node.session_id;
     if (!needs_parameters && !needs_label) {
       continue;

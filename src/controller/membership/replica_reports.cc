@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "control/encoding.h"
 #include "control/limits.h"
+#include "controller/catalog/output_publisher.h"
 #include "controller/catalog/volume_parameters.h"
 #include "controller/recovery/inherited_keys.h"
 
@@ -92,6 +93,25 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   }
 }
 
+// A replica learns of a publication by its parameters, and has had the output_name since its creation.
+void apply_earlier_publication(ClusterState& state, Volume& volume) {
+  const std::string name = volume.label.output_name();
+  if (name.empty() || volume.parameters.is_unpublished_output()) {
+    return;
+  }
+  mark_rare_branch("root.inherit_publication");
+  Volume* other = state.find_volume_by_name(volume.qualify_name(name));
+  const bool gets_name = volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
+                         (other == nullptr || other->volume_id < volume.volume_id);
+  if (gets_name && other != nullptr) {
+    rename_superseded_volume(state, *other);
+  }
+  const std::uint64_t publication_id = state.allocate_sequence();
+  state.update_volume(volume, [&] {
+    set_output_name(volume, gets_name ? name : std::string(volume.get_name()), publication_id);
+  });
+}
+
 VolumeParameters remove_ttl_suspension(VolumeParameters parameters) {
   parameters.ttl -= parameters.ttl > kTtlSuspension ? kTtlSuspension : 0s;
   return parameters;
@@ -156,7 +176,8 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
 // proves that its ttl is the latest, so the longest applies.
 VolumeParameters merge_inherited_parameters(const Volume& volume, const VolumeParameters& other) {
   VolumeParameters parameters = merge_parameters(other, volume.parameters);
-  if (!volume.lineage.has_own_ttl()) {
+  // The ttl of a publication replaces the short one of its output.
+  if (!volume.lineage.has_own_ttl() && other.privacy == volume.parameters.privacy) {
     const bool is_unlimited = other.ttl == 0s || parameters.ttl == 0s;
     parameters.ttl = is_unlimited ? 0s : std::max(other.ttl, parameters.ttl);
   }
@@ -178,6 +199,7 @@ void store_lineage(ClusterState& state, Volume& volume, const VolumeParameters& 
       }
     });
   }
+  apply_earlier_publication(state, volume);
 }
 
 // Whoever knows of the seal thus knows the final list of layers.

@@ -9,6 +9,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/state_names.h"
+#include "controller/catalog/output_publisher.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/catalog/volume_parameters.h"
 #include "controller/state/layer_health.h"
@@ -98,6 +99,7 @@ void Reconciler::reconcile_volume(Volume& volume) {
   if (volume.phase == control::PHASE_ACTIVE) {
     update_state(volume);
     reconcile_parameters(context_, volume);
+    schedule_output_abort(context_, volume);
     drive_intent(volume);
     rebuilder_.update_volume(volume);
     return;

@@ -1,5 +1,6 @@
 #include "controller/state/key_deletions.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ramvol {
@@ -21,6 +22,15 @@ void KeyDeletions::remove_watcher(const QualifiedName& key, VolumeId clone_id) {
   }
 }
 
+std::vector<VolumeId> KeyDeletions::list_watchers(const QualifiedName& key, VolumeId end_id) const {
+  std::vector<VolumeId> volume_ids;
+  const auto end = watchers_.lower_bound({key, end_id});
+  for (auto watcher = watchers_.lower_bound({key, VolumeId{}}); watcher != end; ++watcher) {
+    volume_ids.push_back(watcher->second);
+  }
+  return volume_ids;
+}
+
 bool KeyDeletions::has_watcher_before(const QualifiedName& key, std::uint64_t sequence) const {
   const auto oldest = watchers_.lower_bound({key, VolumeId{}});
   return oldest != watchers_.end() && oldest->first == key && get_value(oldest->second) < sequence;
@@ -31,11 +41,11 @@ void KeyDeletions::record_deletion(const QualifiedName& key, std::uint64_t seque
     return;
   }
   Deletion& deletion = deletions_[key];
-  deletion.sequence = sequence;
+  deletion.sequence = std::max(deletion.sequence, sequence);
   control::RootRecord record;
   record.mutable_key_deletion()->set_tenant_id(get_value(key.tenant_id));
   record.mutable_key_deletion()->set_key(key.name);
-  record.mutable_key_deletion()->set_sequence(sequence);
+  record.mutable_key_deletion()->set_sequence(deletion.sequence);
   store_.put_record(deletion.location, record.SerializeAsString());
 }
 

@@ -3,18 +3,24 @@
 // greater of its publication id and its deletion sequence, and the key has changed since the start
 // of a job if that exceeds the id of the job's clone.
 //
+// The names of volumes have generations in the same way, under make_generation_key().
+//
 // A deletion is stored only while an earlier clone watches its key, so there are at most two
 // records for each running job. Not thread-safe.
 #pragma once
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "control/records.pb.h"
 #include "controller/state/qualified_name.h"
 #include "controller/state/record_store.h"
 
 namespace ramvol {
+
+// Returns the key under which an output watches the volume name `name`. No cache key has a colon.
+inline std::string make_generation_key(const std::string& name) { return "volume:" + name; }
 
 class KeyDeletions {
  public:
@@ -24,6 +30,9 @@ class KeyDeletions {
 
   void add_watcher(const QualifiedName& key, VolumeId clone_id);
   void remove_watcher(const QualifiedName& key, VolumeId clone_id);
+
+  // Returns the volumes that watch `key` and have an id below `end_id`, in ascending order.
+  [[nodiscard]] std::vector<VolumeId> list_watchers(const QualifiedName& key, VolumeId end_id) const;
 
   // Does nothing if no clone watches `key`.
   void record_deletion(const QualifiedName& key, std::uint64_t sequence);

@@ -6,7 +6,7 @@ namespace ramvol {
 namespace {
 
 // A learner counts, because the root may not have heard of its promotion.
-bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, bool has_key) {
+bool lacks_change(const Volume& volume, const PlacedReplica& replica, bool has_key) {
   if ((!replica.member_flags && !replica.is_target()) || replica.is_destroyed() ||
       replica.was_reported_absent) {
     return false;
@@ -16,6 +16,7 @@ bool lacks_deletion_or_key(const Volume& volume, const PlacedReplica& replica, b
     return true;
   }
   return (volume.parameters.is_deleted & ~observation->parameters.is_deleted) != 0 ||
+         observation->parameters.privacy < volume.parameters.privacy ||
          (has_key && !observation->has_cache_key);
 }
 
@@ -34,7 +35,7 @@ std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volum
     }
     const bool has_key = state.get_caches().find_key(volume_id) != nullptr;
     for (const PlacedReplica& replica : volume->replicas) {
-      if (lacks_deletion_or_key(*volume, replica, has_key)) {
+      if (lacks_change(*volume, replica, has_key)) {
         nodes.push_back(replica.node);
       }
     }

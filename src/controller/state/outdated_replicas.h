@@ -1,4 +1,5 @@
-// Which replicas of a volume have yet to learn of its deletion or its cache key.
+// Which replicas of a volume have yet to learn of its deletion, its cache key or its publication as
+// an output.
 #pragma once
 
 #include <vector>

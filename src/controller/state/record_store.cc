@@ -71,6 +71,17 @@ void RecordStore::erase_record(RecordLocation& location) {
   }
 }
 
+void RecordStore::change_atomically(std::size_t max_record_count,
+                                    const std::function<void()>& change) {
+  // Each record can move between two pages, and flush_if_batch_is_full() keeps two more free.
+  if (dirty_pages_.size() + 2 * max_record_count + 2 > kMaxBatchExtents) {
+    flush();
+  }
+  const std::uint64_t batch_count = proposed_batch_count_;
+  change();
+  RAMVOL_CHECK(proposed_batch_count_ == batch_count, "max_record_count={}", max_record_count);
+}
+
 // The best fit is a gap of exactly the record's size, or else one with space for another header.
 std::uint32_t RecordStore::find_or_add_page(std::string_view record) {
   for (const std::size_t header_count : {1, 2}) {

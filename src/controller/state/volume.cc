@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/encoding.h"
+#include "controller/state/key_deletions.h"
 
 namespace ramvol {
 namespace {
@@ -106,6 +107,11 @@ void decode_replica_label(const std::string& bytes, Volume& volume) {
   volume.label.set_possibly_incomplete(label.possibly_incomplete());
   volume.label.set_tenant_id(label.tenant_id());
   volume.label.set_creator_id(label.creator_id());
+  volume.label.set_output_name(label.output_name());
+  volume.label.set_output_publication_id(label.output_publication_id());
+  if (!label.output_name().empty()) {
+    volume.lineage.add_watched_keys(make_generation_key(label.output_name()));
+  }
   volume.request_key = label.request_key();
   volume.lineage.set_skipped_key_bits(label.skipped_key_bits());
   if (label.has_restored_key_index()) {

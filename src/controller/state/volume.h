@@ -100,6 +100,7 @@ struct Volume {
   std::optional<control::VolumeState> own_state;  // Without its layers'.
   bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
   bool is_dirty = false;     // Queued for reconciliation.
+  bool has_abort_timer = false;  // See schedule_output_abort().
   bool is_retained = false;  // By DeletedRecords.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;

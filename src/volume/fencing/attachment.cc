@@ -38,7 +38,7 @@ bool is_renewed(const VolumeState& state, const EntryHeader& header) {
   return header.stamp < state.expiry_time || (header.flags & EntryHeader::kIsRenewed) != 0;
 }
 
-Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder) {
+Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder, bool is_private) {
   if (header.attachment_id == state.writer.attachment_id) {
     mark_rare_branch("volume.repeated_grant");
     return has_live_attachment(state, header.stamp) ? Verdict::kOk : Verdict::kExpired;
@@ -48,6 +48,10 @@ Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& heade
   }
   if (state.is_sealed != 0) {
     return Verdict::kSealed;
+  }
+  if (is_private && state.writer.term != WriterTerm{}) {
+    mark_rare_branch("volume.second_private_grant");
+    return Verdict::kBusy;
   }
   if (!is_writer_absent(state, header)) {
     return Verdict::kBusy;
@@ -189,14 +193,14 @@ void record_write(VolumeState& state, LogIndex index, const EntryHeader& header,
 }
 
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
-                               Bytes body) {
+                               Bytes body, bool is_private) {
   // A retired volume can remain as a layer.
   if (state.is_retired != 0 && header.kind != EntryKind::kVerify) {
     return Verdict::kRetired;
   }
   switch (header.kind) {
     case EntryKind::kGrant:
-      return apply_grant(state, index, header, body);
+      return apply_grant(state, index, header, body, is_private);
     case EntryKind::kRenewal:
       return apply_renewal(state, index, header, load_record<Duration>(body));
     case EntryKind::kRelease:
@@ -208,7 +212,8 @@ Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHe
       apply_lapse(state, header);
       return Verdict::kOk;
     case EntryKind::kSeal:
-      if (!is_writer_absent(state, header)) {
+      // Only the holder knows whether a private volume is complete.
+      if (!is_writer_absent(state, header) || (is_private && state.is_sealed == 0)) {
         return Verdict::kBusy;
       }
       end_attachment(state, header.stamp);

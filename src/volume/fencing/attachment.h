@@ -33,8 +33,8 @@ WriteDecision decide_write(const VolumeState& state, const EntryHeader& header);
 void record_write(VolumeState& state, LogIndex index, const EntryHeader& header, Verdict verdict);
 
 // Applies a grant, renewal, release, lapse, seal or retirement. Any other entry is kOk and has no
-// effect.
+// effect. `is_private` is the same on every replica, because no update changes it.
 Verdict apply_attachment_entry(VolumeState& state, LogIndex index, const EntryHeader& header,
-                               Bytes body);
+                               Bytes body, bool is_private = false);
 
 }  // namespace ramvol
