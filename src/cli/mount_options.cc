@@ -3,7 +3,8 @@
 namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request) {
-  add_wait_option(command, request.busy_timeout);
+  add_wait_option(command, request.busy_timeout)
+      ->description("Wait this long for another writer, or as a reader for the volume to exist");
   const auto add_mode_flag = [&](const char* name, WriterMode mode, const char* description) {
     command.add_flag_callback(
         name, [&request, mode] { request.options.mode = std::max(request.options.mode, mode); },

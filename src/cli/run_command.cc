@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/mount_argument.h"
 #include "cli/mount_options.h"
 #include "job/job_run.h"
 
@@ -16,28 +17,22 @@ struct RunOptions {
   JobOptions job;  // Has the options that need no further parsing.
   std::vector<std::string> volume_arguments;
   std::vector<std::string> cache_arguments;
+  std::vector<std::string> output_arguments;
   std::vector<std::string> parsed_command;
   const CLI::Option* size_option = nullptr;
   const CLI::Option* ttl_option = nullptr;
   std::string result_path;
 };
 
-// NAME:DIR or NAME:DIR:FLAG.
-struct MountArgument {
-  std::string name;
-  std::string directory;
-  bool has_flag = false;
-};
-
-Result<MountArgument> split_mount_argument(const std::string& argument, std::string_view option,
-                                           std::string_view name_label, std::string_view flag) {
-  const std::vector<std::string> parts = absl::StrSplit(argument, ':');
-  const bool has_flag = parts.size() == 3 && parts[2] == flag;
-  if ((parts.size() != 2 && !has_flag) || parts[1].empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{0} {1:?} is not {2}:DIR or {2}:DIR:{3}",
-                      option, argument, name_label, flag);
+Result<void> parse_mount_arguments(const std::vector<std::string>& texts,
+                                   Result<MountArgument> (*parse)(const std::string&),
+                                   std::vector<MountArgument>& arguments) {
+  for (const std::string& text : texts) {
+    Result<MountArgument> argument = parse(text);
+    RAMVOL_RETURN_IF_ERROR(argument);
+    arguments.push_back(std::move(*argument));
   }
-  return MountArgument{parts[0], parts[1], has_flag};
+  return {};
 }
 
 // The kernel takes the highest id for "unchanged".
@@ -63,17 +58,12 @@ Result<JobOptions> parse_job_options(const CommandContext& context, const RunOpt
   job.command = context.trailing_arguments;
   job.has_explicit_size = options.size_option->count() > 0;
   job.has_explicit_ttl = options.ttl_option->count() > 0;
-  for (const std::string& text : options.volume_arguments) {
-    const Result<MountArgument> argument = split_mount_argument(text, "--volume", "NAME", "ro");
-    RAMVOL_RETURN_IF_ERROR(argument);
-    job.volumes.push_back({argument->name, argument->directory, argument->has_flag});
-  }
-  for (const std::string& text : options.cache_arguments) {
-    const Result<MountArgument> argument = split_mount_argument(text, "--cache", "KEY", "no-save");
-    RAMVOL_RETURN_IF_ERROR(argument);
-    job.caches.push_back(
-        {absl::StrSplit(argument->name, ','), argument->directory, !argument->has_flag});
-  }
+  RAMVOL_RETURN_IF_ERROR(
+      parse_mount_arguments(options.volume_arguments, parse_volume_argument, job.volumes));
+  RAMVOL_RETURN_IF_ERROR(
+      parse_mount_arguments(options.cache_arguments, parse_cache_argument, job.caches));
+  RAMVOL_RETURN_IF_ERROR(
+      parse_mount_arguments(options.output_arguments, parse_output_argument, job.outputs));
   return job;
 }
 
@@ -90,16 +80,24 @@ void add_run_command(CommandLine& command_line) {
       "run", "Create and mount volumes, run a command, and release them", handle_run);
   command
       .add_option("--volume", options.volume_arguments,
-                  "A volume and its directory; a writable volume is created if absent")
-      ->type_name("NAME:DIR[:ro]")
+                  "A volume and its directory; a writable volume is created if absent. "
+                  "OPTIONS: ro, size=SIZE, ttl=DURATION")
+      ->type_name("NAME:DIR[:OPTIONS]")
       ->allow_extra_args(false);
   command
       .add_option("--cache", options.cache_arguments,
-                  "A private clone of the first key that has a version; exit code 0 publishes it")
-      ->type_name("KEY[,FALLBACK_KEY]...:DIR[:no-save]")
+                  "A private clone of the first key that has a version; exit code 0 publishes it. "
+                  "OPTIONS: no-save, required, size=SIZE, ttl=DURATION")
+      ->type_name("KEY[,FALLBACK_KEY]...:DIR[:OPTIONS]")
+      ->allow_extra_args(false);
+  command
+      .add_option("--output", options.output_arguments,
+                  "An empty private directory; exit code 0 publishes it as a sealed volume. "
+                  "OPTIONS: replace, no-staging, size=SIZE, ttl=DURATION")
+      ->type_name("NAME:DIR[:OPTIONS]")
       ->allow_extra_args(false);
   options.size_option = add_size_option(command, "--size", options.job.creation.size_bytes,
-                                        "The size of a new volume or clone");
+                                        "The size of a new volume, clone or output");
   options.ttl_option = add_duration_option(
       command, "--ttl", options.job.creation.ttl,
       "Delete a new volume or a key this long after its last use; for a key, 168h by default");

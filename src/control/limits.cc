@@ -104,9 +104,11 @@ Result<void> validate_output_request(const control::CreateVolumeRequest& request
   const std::string& name = request.label().output_name();
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
   if (!request.label().name().starts_with(kUnpublishedNamePrefix) || request.has_source() ||
-      request.accepts_existing() || decode_record<VolumeParameters>(request.parameters()).ttl == 0s) {
+      request.accepts_existing() ||
+      decode_record<VolumeParameters>(request.parameters()).ttl == 0s) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "output={} must be a new, empty volume with a generated name and a ttl", name);
+                      "output={} must be a new, empty volume with a generated name and a ttl",
+                      name);
   }
   return {};
 }

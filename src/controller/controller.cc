@@ -36,7 +36,8 @@ bool uses_names(const control::Request& request) {
          request.has_create_tenant() || request.has_update_tenant() ||
          request.has_delete_tenant_id() || request.has_find_tenant_name() ||
          request.has_list_tenants_after() || request.has_create_token() ||
-         request.has_list_tokens_after() || request.has_rotate_secret() || request.has_create_output() || request.has_publish_output();
+         request.has_list_tokens_after() || request.has_rotate_secret() ||
+         request.has_create_output() || request.has_publish_output();
 }
 
 }  // namespace
@@ -409,10 +410,11 @@ void Controller::create_volume(const RequestOrigin& origin,
       timeout, [=, this, refresh = VolumeRefresh(parts_->membership)](bool is_overdue) mutable {
         const control::VolumeLabel& label = request.label();
         Volume* volume = state_.find_volume_by_name(
-            {TenantId{label.tenant_id()}, is_output_request(request) ? label.output_name() : label.name()});
+            {TenantId{label.tenant_id()},
+             is_output_request(request) ? label.output_name() : label.name()});
         if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
-            volume->parameters.ttl > 0s && !request.accepts_existing() && !request.replaces_output() &&
-            volume->find_leader() != nullptr && !is_overdue) {
+            volume->parameters.ttl > 0s && !request.accepts_existing() &&
+            !request.replaces_output() && volume->find_leader() != nullptr && !is_overdue) {
           refresh.request_reports(*volume);
           if (volume->is_retired) {
             delete_expired_volume(state_, *volume);

@@ -103,7 +103,8 @@ class Controller {
   void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
                                 std::optional<VolumeId> version_id);
   // `replaced_id` is 0 if the output has replaced no volume.
-  void respond_after_publication(const RequestOrigin& origin, VolumeId output_id, VolumeId replaced_id);
+  void respond_after_publication(const RequestOrigin& origin, VolumeId output_id,
+                                 VolumeId replaced_id);
   void expedite_change(Volume& volume);
 
   // In output_requests.cc.

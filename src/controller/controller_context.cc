@@ -21,7 +21,8 @@ control::Route encode_own_route(const Volume& volume) {
   route.set_volume_id(get_value(volume.volume_id));
   route.set_name(volume.get_name());
   VolumeParameters parameters = volume.parameters;
-  // A client of release 0.3.0 takes the privacy for a part of is_deleted. It has no effect after the seal.
+  // A client of release 0.3.0 takes the privacy for a part of is_deleted. It has no effect after
+  // the seal.
   if (volume.label.output_publication_id() != 0) {
     parameters.privacy = Privacy::kShared;
   }

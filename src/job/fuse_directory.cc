@@ -26,6 +26,7 @@ DirectoryActivity FuseDirectory::get_activity() const {
   if (activity_) {
     activity.has_pending_request = activity_->has_pending_request();
     activity.may_last_writer_exist = activity_->may_last_writer_exist();
+    activity.last_writer_id = activity_->get_last_writer_id();
     activity.last_change_time = activity_->get_last_change_time();
     activity.last_refusal_time = activity_->get_last_refusal_time();
   }

@@ -2,22 +2,12 @@
 
 #include <algorithm>
 #include <regex>
-#include <tuple>
 
 #include "base/error.h"
 #include "base/terminal_text.h"
+#include "job/named_output.h"
 
 namespace ramvol {
-namespace {
-
-// No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl ends.
-void delete_clone(ClientStack& stack, VolumeId clone_id) {
-  std::ignore = stack.wait_for_result<void>([&](const auto& callback) {
-    stack.get_root_client().delete_volume_by_id(clone_id, callback);
-  });
-}
-
-}  // namespace
 
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
                             Callback<VolumeRoute> callback) {
@@ -55,11 +45,11 @@ bool JobCache::skip_restored_version(const Error& mount_error) {
 
 void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
   if (has_skipped_intact_version_) {
-    print_warning(
+    warn_of_publication(
         fmt::format("key={0} keeps its version: this job started without it, but it is not "
                     "lost; if it stays unavailable, run `ramvol cache delete {0}`",
                     result_->key));
-    return delete_clone(stack, clone_id);
+    return delete_private_volume(stack, clone_id);
   }
   const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
@@ -68,13 +58,20 @@ void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
   if (!result) {
     const ErrorCode code = result.error().code;
     const bool is_refused = code == ErrorCode::kAlreadyExists;
-    print_warning(fmt::format("key={} {} version: {}", result_->key,
-                              is_refused ? "keeps its" : "may still have its previous",
-                              format_error(result.error())));
+    warn_of_publication(fmt::format("key={} {} version: {}", result_->key,
+                                    is_refused ? "keeps its" : "may still have its previous",
+                                    format_error(result.error())));
+    // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl
+    // ends.
     if (is_refused || code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied) {
-      delete_clone(stack, clone_id);
+      delete_private_volume(stack, clone_id);
     }
   }
+}
+
+void JobCache::warn_of_publication(const std::string& warning) {
+  print_warning(warning);
+  result_->publication_warning = warning;
 }
 
 // The messages come from layers that know only volumes.

@@ -21,6 +21,7 @@ struct CacheResult {
   std::string key;
   std::optional<std::string> restored_key;
   bool is_published = false;
+  std::string publication_warning;  // Empty unless a publication was due and has failed.
 };
 
 // Copies share the result.
@@ -42,6 +43,9 @@ class JobCache {
   // Points the first key at the sealed clone, unless the job has skipped a version of that key
   // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.
   void publish_clone(ClientStack& stack, VolumeId clone_id);
+
+  // Prints why the clone is not published, and keeps that in the result.
+  void warn_of_publication(const std::string& warning);
 
   // Replaces the generated name of the clone, which its user never sees, by the first key.
   [[nodiscard]] Error name_key_in_error(Error error) const;

@@ -48,6 +48,12 @@ void JobCompletion::record_job_end() {
   end_time_ = read_boot_clock();
 }
 
+void JobCompletion::record_last_step() {
+  record_command_exit(0);
+  record_descendant_exit();
+  end_time_ = exit_time_;
+}
+
 bool JobCompletion::expects_output() const {
   return has_command_succeeded() && !cancellation_signal_ && !outputs_.empty();
 }

@@ -14,7 +14,8 @@ namespace ramvol {
 struct JobOutput {
   std::string directory;
   const JobDirectory* mount = nullptr;
-  bool is_to_be_sealed = false;  // Also true for a cache that may be published.
+  bool is_to_be_sealed =
+      false;  // Also true for an --output, and for a cache that may be published.
 };
 
 class JobCompletion {
@@ -40,6 +41,8 @@ class JobCompletion {
   void record_descendant_exit() { has_descendants_ = false; }
   // Ends the wait for writers. An output that is to be sealed must not have one now or later.
   void record_job_end();
+  // Replaces a command's exit and the job's end, once wait_for_step_writers() has succeeded.
+  void record_last_step();
 
   [[nodiscard]] bool has_command_succeeded() const { return exit_code_ == 0; }
   // Returns whether a wait can still lead to a complete output.

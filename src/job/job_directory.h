@@ -20,6 +20,7 @@ struct DirectoryActivity {
   bool has_writable_files = false;
   bool has_pending_request = false;    // A process waits for the answer to a system call.
   bool may_last_writer_exist = false;  // The thread of the last change may still run.
+  pid_t last_writer_id = 0;            // That thread, or 0 if it is unknown.
   Time last_change_time;
   Time last_refusal_time;  // Of the last change that failed with ENOSPC.
 };
@@ -63,6 +64,9 @@ struct JobDirectoryContext {
   // Must be called for each lookup in a FUSE mount. Empty if nobody asks for the directory's
   // activity, apart from has_writable_files.
   MountActivity::PathWalkHandler path_walk_handler;
+  // Becomes true with a signal that cancels the job. finish() may then fail without saving.
+  std::function<bool()> is_cancelled;
+  bool may_stage = false;  // The volume is an empty output, and has no option `no-staging`.
 };
 
 // Chooses the implementation. Only a volume with MountOptions::is_private may be staged locally.

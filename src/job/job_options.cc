@@ -1,5 +1,7 @@
 #include "job/job_options.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "api/temporary_volume.h"
@@ -13,64 +15,58 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<MountRequest> complete_request(MountRequest request, const std::string& directory,
-                                      const JobOptions& options) {
-  if (options.user) {
-    request.options.root_uid = options.user->uid;
-    request.options.root_gid = options.user->gid;
+// Returns a request that creates a volume with the size and the ttl of `argument`.
+Result<MountRequest> make_writable_request(const MountArgument& argument,
+                                           const JobOptions& options) {
+  MountRequest request = options.defaults;
+  request.options.directory = argument.directory;
+  request.has_explicit_size = argument.size_bytes || options.has_explicit_size;
+  VolumeOptions& creation = request.creation.emplace(options.creation);
+  creation.size_bytes = argument.size_bytes.value_or(creation.size_bytes);
+  creation.ttl = argument.ttl.value_or(creation.ttl);
+  return validate_volume_parameters({creation.size_bytes, creation.ttl}).map([&] {
+    return request;
+  });
+}
+
+// The volume is deleted unless it is published. Nobody sees it before that, so no call has to wait.
+void make_private(MountRequest& request) {
+  request.creation->ttl = kTemporaryVolumeTtl;
+  request.release_action = ReleaseAction::kRetire;
+  request.options.mode = WriterMode::kAsync;
+}
+
+Result<MountRequest> make_volume_request(const MountArgument& argument, const JobOptions& options) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument.name));
+  if ((argument.size_bytes || argument.ttl) &&
+      (argument.is_read_only || options.requires_existing_volumes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} is not created with {}, so it takes no size= or ttl=",
+                      argument.name, argument.is_read_only ? "ro" : "--no-create");
   }
-  request.is_job = true;
-  request.user = options.user;
-  request.options.source_suffix = format_job_source_suffix();
-  RAMVOL_RETURN_IF_ERROR(request.resolve_directory(directory));
+  if (argument.ttl && options.deletes_volumes) {
+    return make_error(ErrorCode::kInvalidArgument, "--rm excludes the ttl= of volume={}",
+                      argument.name);
+  }
+  Result<MountRequest> request = make_writable_request(argument, options);
+  RAMVOL_RETURN_IF_ERROR(request);
+  request->volume_name = argument.name;
+  request->is_read_only = argument.is_read_only;
+  if (!argument.is_read_only && options.seals_volumes) {
+    request->release_action = ReleaseAction::kSeal;
+  } else if (!argument.is_read_only && options.deletes_volumes) {
+    request->release_action = ReleaseAction::kRetire;
+    request->creation->ttl = kTemporaryVolumeTtl;
+  }
+  if (argument.is_read_only || options.requires_existing_volumes) {
+    request->creation.reset();
+  }
   return request;
 }
 
-Result<MountRequest> make_volume_request(const VolumeArgument& argument,
-                                         const JobOptions& options) {
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument.name));
-  MountRequest request = options.defaults;
-  request.volume_name = argument.name;
-  request.is_read_only = argument.is_read_only;
-  if (!request.is_read_only) {
-    request.creation = options.creation;
-    if (options.seals_volumes) {
-      request.release_action = ReleaseAction::kSeal;
-    } else if (options.deletes_volumes) {
-      request.release_action = ReleaseAction::kRetire;
-      request.creation->ttl = kTemporaryVolumeTtl;
-    }
-  }
-  if (options.requires_existing_volumes) {
-    request.creation.reset();
-  }
-  return complete_request(std::move(request), argument.directory, options);
-}
-
-Result<MountRequest> make_cache_request(const CacheArgument& argument, const JobOptions& options) {
-  const CacheRequest cache{
-      .keys = argument.keys,
-      .key_ttl = options.creation.ttl == 0s ? kDefaultCacheTtl : options.creation.ttl,
-      .has_explicit_size = options.has_explicit_size};
-  if (cache.keys.size() > kMaxCacheKeyCount) {
-    return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
-                      cache.keys.size(), kMaxCacheKeyCount);
-  }
-  if (options.has_explicit_ttl && options.creation.ttl == 0s) {
-    return make_error(ErrorCode::kInvalidArgument, "--ttl is 0, but a cache's key needs a ttl");
-  }
-  RAMVOL_RETURN_IF_ERROR(validate_ttl(cache.key_ttl));
-  for (const std::string& key : cache.keys) {
-    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
-  }
-  MountRequest request = options.defaults;
-  request.cache = cache;
-  request.creation = options.creation;
-  request.creation->ttl = kTemporaryVolumeTtl;
-  request.release_action = ReleaseAction::kRetire;
-  request.options.mode = WriterMode::kAsync;  // Nobody sees the clone before it is published.
-  request.options.may_publish = argument.may_publish;
-  return complete_request(std::move(request), argument.directory, options);
+// Returns the name of the volume that the request writes or publishes, or an empty string.
+std::string get_written_name(const MountRequest& request) {
+  return request.output ? request.output->name : request.is_read_only ? "" : request.volume_name;
 }
 
 Result<void> check_compatibility(const MountRequest& first, const MountRequest& second) {
@@ -80,11 +76,10 @@ Result<void> check_compatibility(const MountRequest& first, const MountRequest& 
                       "key={} is given twice without no-save, but names one version",
                       first.cache->keys.front());
   }
-  if (!second.cache && first.volume_name == second.volume_name && !first.is_read_only &&
-      !second.is_read_only) {
+  if (const std::string name = get_written_name(first);
+      !name.empty() && name == get_written_name(second)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "volume={} is given twice as writable, but has one writer",
-                      first.volume_name);
+                      "volume={} is given twice as writable, but has one writer", name);
   }
   if (is_within_directory(first.options.directory, second.options.directory) ||
       is_within_directory(second.options.directory, first.options.directory)) {
@@ -94,8 +89,17 @@ Result<void> check_compatibility(const MountRequest& first, const MountRequest& 
   return {};
 }
 
-Result<void> append_request(std::vector<MountRequest>& requests, Result<MountRequest> request) {
+Result<void> append_request(std::vector<MountRequest>& requests, Result<MountRequest> request,
+                            const JobOptions& options) {
   RAMVOL_RETURN_IF_ERROR(request);
+  if (options.user) {
+    request->options.root_uid = options.user->uid;
+    request->options.root_gid = options.user->gid;
+  }
+  request->is_job = true;
+  request->user = options.user;
+  request->options.source_suffix = format_job_source_suffix();
+  RAMVOL_RETURN_IF_ERROR(request->resolve_directory(request->options.directory));
   for (const MountRequest& other : requests) {
     RAMVOL_RETURN_IF_ERROR(check_compatibility(other, *request));
   }
@@ -105,24 +109,67 @@ Result<void> append_request(std::vector<MountRequest>& requests, Result<MountReq
 
 }  // namespace
 
-Result<std::vector<MountRequest>> make_mount_requests(const JobOptions& options) {
-  if (options.caches.empty() && options.volumes.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--volume or --cache is required; see 'ramvol run --help'");
+Result<MountRequest> make_cache_request(const MountArgument& argument, const JobOptions& options) {
+  Result<MountRequest> request = make_writable_request(argument, options);
+  RAMVOL_RETURN_IF_ERROR(request);
+  const Duration ttl = request->creation->ttl;
+  const CacheRequest& cache =
+      request->cache.emplace(CacheRequest{.keys = absl::StrSplit(argument.name, ','),
+                                          .key_ttl = ttl == 0s ? kDefaultCacheTtl : ttl,
+                                          .has_explicit_size = request->has_explicit_size});
+  if (cache.keys.size() > kMaxCacheKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
+                      cache.keys.size(), kMaxCacheKeyCount);
   }
-  if (options.caches.empty() && options.deletes_volumes && options.creation.ttl != 0s) {
-    return make_error(ErrorCode::kInvalidArgument, "--rm excludes --ttl, except for a --cache");
+  if ((argument.ttl || options.has_explicit_ttl) && ttl == 0s) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is 0, but a cache's key needs a ttl",
+                      argument.ttl ? "ttl=" : "--ttl");
+  }
+  for (const std::string& key : cache.keys) {
+    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
+  }
+  make_private(*request);
+  request->options.may_publish = !argument.skips_publication;
+  return request;
+}
+
+Result<MountRequest> make_output_request(const MountArgument& argument, const JobOptions& options) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(argument.name));
+  Result<MountRequest> request = make_writable_request(argument, options);
+  RAMVOL_RETURN_IF_ERROR(request);
+  request->output = {argument.name, request->creation->ttl, argument.replaces_existing};
+  make_private(*request);
+  request->release_action = ReleaseAction::kSeal;
+  request->may_stage = !argument.forbids_staging;
+  return request;
+}
+
+Result<std::vector<MountRequest>> make_mount_requests(const JobOptions& options) {
+  const bool has_private_volume = !options.caches.empty() || !options.outputs.empty();
+  if (!has_private_volume && options.volumes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--output, --volume or --cache is required; see 'ramvol run --help'");
+  }
+  if (!has_private_volume && options.deletes_volumes && options.creation.ttl != 0s) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--rm excludes --ttl, except for a --cache or --output");
   }
   if (options.user && geteuid() != 0) {
     return make_error(ErrorCode::kPermissionDenied, "--user needs root");
   }
   std::vector<MountRequest> requests;
-  for (const VolumeArgument& argument : options.volumes) {
-    RAMVOL_RETURN_IF_ERROR(append_request(requests, make_volume_request(argument, options)));
+  for (const MountArgument& argument : options.outputs) {
+    RAMVOL_RETURN_IF_ERROR(
+        append_request(requests, make_output_request(argument, options), options));
+  }
+  for (const MountArgument& argument : options.volumes) {
+    RAMVOL_RETURN_IF_ERROR(
+        append_request(requests, make_volume_request(argument, options), options));
   }
   std::ranges::stable_sort(requests, {}, &MountRequest::volume_name);
-  for (const CacheArgument& argument : options.caches) {
-    RAMVOL_RETURN_IF_ERROR(append_request(requests, make_cache_request(argument, options)));
+  for (const MountArgument& argument : options.caches) {
+    RAMVOL_RETURN_IF_ERROR(
+        append_request(requests, make_cache_request(argument, options), options));
   }
   return requests;
 }

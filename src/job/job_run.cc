@@ -33,14 +33,15 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
 }
 
 // A token can lead here with a temporary volume. Its ttl is reported even without --ttl.
-void warn_of_other_parameters(const JobVolume& volume, const JobOptions& options) {
+void warn_of_other_parameters(const JobVolume& volume, const MountRequest& request) {
+  const VolumeOptions creation = request.creation.value_or(VolumeOptions{});
   const std::uint64_t size_bytes = volume.route.parameters.size_bytes;
   const Duration ttl = volume.route.parameters.ttl;
   const bool has_other_size =
-      options.has_explicit_size && size_bytes != options.creation.size_bytes;
+      request.creation && request.has_explicit_size && size_bytes != creation.size_bytes;
   const bool has_other_ttl =
-      !options.deletes_volumes && ttl != options.creation.ttl &&
-      (options.creation.ttl != 0s || std::chrono::abs(ttl - kTemporaryVolumeTtl) < 1ms);
+      request.release_action != ReleaseAction::kRetire && ttl != creation.ttl &&
+      (creation.ttl != 0s || std::chrono::abs(ttl - kTemporaryVolumeTtl) < 1ms);
   if (!volume.is_read_only && (has_other_size || has_other_ttl)) {
     print_warning(fmt::format("volume={} exists, and keeps its size={} and ttl={}",
                               volume.route.name, format_size(size_bytes),
@@ -66,13 +67,21 @@ class JobRun {
         volumes.mount_volumes(requests, [this] { return early_signal_number_.has_value(); });
     if (result && !early_signal_number_) {
       for (const JobVolume& volume : volumes.list_volumes()) {
-        warn_of_other_parameters(volume, options);
+        warn_of_other_parameters(
+            volume, *std::ranges::find(requests, volume.directory, [](const auto& request) {
+              return request.options.directory;
+            }));
       }
       result = execute_command(volumes);
     }
     const bool has_succeeded = result && completion_.has_command_succeeded();
     result = combine_results(result, volumes.unmount_all(has_succeeded ? &completion_ : nullptr));
-    job_result = {status_.exit_code, volumes.list_volumes(), volumes.list_caches()};
+    job_result.command_exit_code = status_.exit_code;
+    job_result.volumes = volumes.list_volumes();
+    job_result.caches = volumes.list_caches();
+    for (const OutputResult& output : volumes.list_named_outputs()) {
+      *std::ranges::find(job_result.outputs, output.name, &OutputResult::name) = output;
+    }
     RAMVOL_RETURN_IF_ERROR(result);
     return status_.exit_code.value_or(kSignalExitCodeBase + early_signal_number_.value_or(0));
   }
@@ -174,6 +183,9 @@ class JobRun {
 
 Result<int> start_job(const JobOptions& options, const std::optional<ResultFile>& result_file,
                       JobResult& job_result) {
+  for (const MountArgument& output : options.outputs) {
+    job_result.outputs.push_back({output.name});
+  }
   Result<std::vector<MountRequest>> requests = make_mount_requests(options);
   RAMVOL_RETURN_IF_ERROR(requests);
   if (result_file && is_covered_by_mount(result_file->get_directory(), *requests)) {

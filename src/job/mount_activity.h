@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "base/time.h"
@@ -30,6 +31,8 @@ class MountActivity : public RequestObserver {
   [[nodiscard]] Time get_last_refusal_time() const { return last_refusal_time_; }
   // Returns whether the thread of the last change exists, or is outside this PID namespace.
   [[nodiscard]] bool may_last_writer_exist() const;
+  // Returns that thread, or 0 if it is unknown.
+  [[nodiscard]] pid_t get_last_writer_id() const { return std::max(last_writer_id_, 0); }
 
  private:
   PathWalkHandler path_walk_handler_;

@@ -5,7 +5,8 @@
 namespace ramvol {
 
 Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
-  const Result<std::filesystem::path> canonical_path = MountDirectory::resolve_path(path, is_job);
+  const Result<std::filesystem::path> canonical_path =
+      MountDirectory::resolve_path(path, /*creates_missing=*/is_job || is_private());
   RAMVOL_RETURN_IF_ERROR(canonical_path);
   options.directory = *canonical_path;
   if (!is_job) {
@@ -17,7 +18,8 @@ Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) 
 
 // Only options.directory has been locked and checked.
 Result<void> MountRequest::open_directory() {
-  Result<MountDirectory> opened_directory = MountDirectory::open(options.directory, is_job, user);
+  Result<MountDirectory> opened_directory =
+      MountDirectory::open(options.directory, /*creates_missing=*/is_job || is_private(), user);
   RAMVOL_RETURN_IF_ERROR(opened_directory);
   if (opened_directory->get_canonical_path() != options.directory) {
     return make_error(ErrorCode::kBusy,

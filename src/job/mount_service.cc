@@ -10,45 +10,112 @@
 #include "fuse/helper_thread.h"
 #include "job/job_supervisor.h"
 #include "job/mounted_volumes.h"
+#include "job/step_publication.h"
 #include "job/unmount_socket.h"
 
 namespace ramvol {
 namespace {
 
-Result<void> serve_until_stopped(const std::string& config_path, MountRequest request,
-                                 const std::function<Result<void>()>& report_ready) {
-  RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
-  request.options.may_be_unmounted = true;
-  bool is_stop_requested = false;
-  const auto created_volumes = MountedVolumes::create(
-      config_path, [&](const signalfd_siginfo&) { is_stop_requested = true; });
-  RAMVOL_RETURN_IF_ERROR(created_volumes);
-  MountedVolumes& volumes = **created_volumes;
+class MountService {
+ public:
+  Result<void> serve_until_stopped(const std::string& config_path, MountRequest request,
+                                   const std::function<Result<void>()>& report_ready) {
+    RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
+    request.options.may_be_unmounted = true;
+    auto volumes = MountedVolumes::create(config_path, [this](const signalfd_siginfo& signal) {
+      is_stop_requested_ = true;
+      completion_.record_cancellation(static_cast<int>(signal.ssi_signo));
+    });
+    RAMVOL_RETURN_IF_ERROR(volumes);
+    volumes_ = std::move(*volumes);
+    Result<void> result = serve_requests(request, report_ready);
+    const bool should_publish = result && completion_.has_command_succeeded();
+    result =
+        combine_results(result, volumes_->unmount_all(should_publish ? &completion_ : nullptr));
+    if (end_listener_) {
+      end_listener_->send_result(result);
+    }
+    if (publish_listener_) {
+      const std::vector<CacheResult> caches = volumes_->list_caches();
+      publish_listener_->send_result(
+          should_publish || !result
+              ? result
+              : make_error(ErrorCode::kNotFound, "directory={} was unmounted and discarded first",
+                           request.options.directory),
+          caches.empty() ? "" : caches.front().publication_warning);
+    }
+    return result;
+  }
 
-  std::optional<UnmountListener> listener;
-  const auto serve_requests = [&]() -> Result<void> {
-    RAMVOL_RETURN_IF_ERROR(volumes.mount_volumes({request}, [&] { return is_stop_requested; }));
-    if (is_stop_requested) {
+ private:
+  Result<void> start_listener(UnmountAction action, std::optional<UnmountListener>& listener,
+                              bool& is_requested) {
+    Result<UnmountListener> created = UnmountListener::create(volumes_->get_first_device(), action);
+    RAMVOL_RETURN_IF_ERROR(created);
+    listener = std::move(*created);
+    return volumes_->get_loop().watch_descriptor(
+        listener->get_descriptor(), [this, &listener, &is_requested] {
+          is_requested |= listener->accept_request(volumes_->is_connected());
+        });
+  }
+
+  Result<void> serve_requests(const MountRequest& request,
+                              const std::function<Result<void>()>& report_ready) {
+    RAMVOL_RETURN_IF_ERROR(
+        volumes_->mount_volumes({request}, [this] { return is_stop_requested_; }));
+    if (is_stop_requested_) {
       return {};
     }
-    RAMVOL_RETURN_IF_ERROR(
-        UnmountListener::create(volumes.get_first_device()).map([&](UnmountListener created) {
-          listener = std::move(created);
-        }));
-    RAMVOL_RETURN_IF_ERROR(volumes.get_loop().watch_descriptor(listener->get_descriptor(), [&] {
-      is_stop_requested |= listener->accept_request(volumes.is_connected());
-    }));
+    RAMVOL_RETURN_IF_ERROR(start_listener(UnmountAction::kEnd, end_listener_, is_stop_requested_));
+    if (request.is_private()) {
+      RAMVOL_RETURN_IF_ERROR(
+          start_listener(UnmountAction::kPublish, publish_listener_, is_publish_requested_));
+    }
     RAMVOL_RETURN_IF_ERROR(report_ready());
-    volumes.serve_until([&] { return is_stop_requested || volumes.find_unmounted_request(); });
-    return {};
-  };
-  const Result<void> serve_result = serve_requests();
-  Result<void> result = combine_results(serve_result, volumes.unmount_all());
-  if (listener) {
-    listener->send_result(result);
+    while (true) {
+      volumes_->serve_until([this] { return has_ended() || is_publish_requested_; });
+      if (has_ended()) {
+        return {};
+      }
+      if (accept_publication()) {
+        return volumes_->check_operations();
+      }
+    }
   }
-  return result;
-}
+
+  [[nodiscard]] bool has_ended() const {
+    return is_stop_requested_ || volumes_->find_unmounted_request() != nullptr;
+  }
+
+  // Returns false, and leaves the directory mounted, if a process still writes there.
+  bool accept_publication() {
+    const std::vector<JobOutput> outputs = volumes_->list_outputs();
+    for (const JobOutput& output : outputs) {
+      const Result<void> result = wait_for_step_writers(volumes_->get_loop(), output,
+                                                        publish_listener_->get_requester_pid());
+      if (!result) {
+        is_publish_requested_ = false;
+        publish_listener_->send_result(result);
+        return false;
+      }
+    }
+    if (has_ended()) {
+      return false;
+    }
+    for (const JobOutput& output : outputs) {
+      completion_.add_output(output);
+    }
+    completion_.record_last_step();
+    return true;
+  }
+
+  std::unique_ptr<MountedVolumes> volumes_;
+  std::optional<UnmountListener> end_listener_;
+  std::optional<UnmountListener> publish_listener_;  // Only of a private directory.
+  JobCompletion completion_;
+  bool is_stop_requested_ = false;
+  bool is_publish_requested_ = false;
+};
 
 // Keeps neither the caller's pipes open nor its working directory busy.
 Result<void> detach_from_parent(const FileDescriptor& socket) {
@@ -67,7 +134,7 @@ Result<void> detach_from_parent(const FileDescriptor& socket) {
 }  // namespace
 
 Result<void> serve_mount(const std::string& config_path, const MountRequest& request) {
-  return serve_until_stopped(config_path, request, [] { return Result<void>(); });
+  return MountService().serve_until_stopped(config_path, request, [] { return Result<void>(); });
 }
 
 Result<int> serve_detached_mount(const std::string& config_path, const MountRequest& request) {
@@ -83,8 +150,9 @@ Result<int> serve_detached_mount(const std::string& config_path, const MountRequ
     setsid();
     HelperThread::omit_standard_streams();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
-    return serve_until_stopped(config_path, request,
-                               [&] { return detach_from_parent(sockets->second); })
+    return MountService()
+        .serve_until_stopped(config_path, request,
+                             [&] { return detach_from_parent(sockets->second); })
         .map([] { return 0; });
   }
   sockets->second.reset();

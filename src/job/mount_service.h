@@ -1,4 +1,5 @@
 // What `ramvol mount` does: serves one volume until a signal, an unmount or `ramvol unmount`.
+// Only `ramvol unmount --publish` publishes a private directory.
 #pragma once
 
 #include "job/mount_request.h"

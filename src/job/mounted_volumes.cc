@@ -1,11 +1,8 @@
 #include "job/mounted_volumes.h"
 
-#include <ranges>
-
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
-#include "base/terminal_text.h"
 #include "base/thread_priority.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
@@ -49,6 +46,7 @@ Result<void> MountedVolumes::receive_signals(SignalHandler signal_handler) {
 
 void MountedVolumes::handle_pending_signals() {
   while (const std::optional<signalfd_siginfo> signal = receive_signal(signal_descriptor_)) {
+    has_cancellation_ |= signal->ssi_signo != SIGUSR1 && signal->ssi_signo != SIGUSR2;
     signal_handler_(*signal);
   }
 }
@@ -68,6 +66,8 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
       .near_addresses = net::list_interface_addresses()};
   if (volume.cache) {
     volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
+  } else if (volume.output) {
+    volume.output->create_volume(stack_->get_root_client(), creation, std::move(callback));
   } else {
     stack_->get_root_client().create_volume(creation, std::move(callback));
   }
@@ -158,11 +158,14 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     if (attachment || is_cancelled()) {
       return {};
     }
-    const bool can_create =
-        *route && attachment.error().code == ErrorCode::kNotFound && request.creation;
-    const bool should_retry = get_time_left() > 0s
-                                  ? can_create || attachment.error().code == ErrorCode::kBusy
-                                  : can_create && attempt_count < kMinCreationCount;
+    const bool is_missing = attachment.error().code == ErrorCode::kNotFound;
+    // A second volume of an output could replace a later one than the first.
+    const bool can_create = *route && is_missing && request.creation && !request.output;
+    const bool may_be_published = is_missing && request.is_read_only && !stack_->has_volume_token();
+    const bool should_retry =
+        get_time_left() > 0s ? can_create || may_be_published ||
+                                   (attachment.error().code == ErrorCode::kBusy && !request.output)
+                             : can_create && attempt_count < kMinCreationCount;
     if (!should_retry) {
       return tl::unexpected(attachment.error());
     }
@@ -170,60 +173,91 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
   }
 }
 
-// The directory can change during the wait for the attachment, so it is checked and opened again.
-Result<void> MountedVolumes::attach_and_mount(Volume volume,
-                                              const std::function<bool()>& is_cancelled,
-                                              bool& is_volume_at_fault) {
-  Result<void> result = attach_volume(volume, is_cancelled);
-  is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
-  if (volume.attachment == nullptr) {
-    return result;
+Result<void> MountedVolumes::check_request(const MountRequest& request,
+                                           const std::function<bool()>& is_cancelled) {
+  if (request.is_private() && stack_->has_volume_token()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "{} needs the token of a tenant or the cluster secret, but the "
+                      "configuration has the token of one volume",
+                      request.cache ? "--cache" : "--output");
   }
-  renewal_thread_->add_attachment(*volume.attachment);
-  Volume& added = volumes_.emplace_back(std::move(volume));
-  MountRequest& request = added.request;
-  result = directory_guard_.check_directory(request.options.directory).and_then([&] {
-    return request.open_directory();
-  });
-  request.options.is_private = !request.is_read_only && added.route.parameters.is_private();
-  const auto error_handler = [cache = added.cache](const Error& error) {
-    report_error(cache ? cache->name_key_in_error(error) : error);
+  if (request.is_private() || request.release_action == ReleaseAction::kKeep) {
+    return {};
+  }
+  const auto check_level = [&](const auto& callback) {
+    stack_->get_root_client().check_feature_level(
+        kHolderActionFeatureLevel,
+        request.release_action == ReleaseAction::kSeal ? "--seal" : "--rm", callback);
+  };
+  return wait_for_root<void>(check_level, is_cancelled).value_or(Result<void>());
+}
+
+Result<void> MountedVolumes::add_volume(Volume volume, const std::function<bool()>& is_cancelled) {
+  if (Result<void> check = check_request(volume.request, is_cancelled); !check || is_cancelled()) {
+    return check;
+  }
+  Result<void> result = volume.describe_result(attach_volume(volume, is_cancelled));
+  if (volume.attachment != nullptr) {
+    renewal_thread_->add_attachment(*volume.attachment);
+    volumes_.push_back(std::move(volume));
+  }
+  return result;
+}
+
+// The directory can change during the wait for the attachment, so it is checked and opened again.
+Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_fault) {
+  MountRequest& request = volume.request;
+  RAMVOL_RETURN_IF_ERROR(directory_guard_.check_directory(request.options.directory));
+  RAMVOL_RETURN_IF_ERROR(request.open_directory());
+  request.options.is_private = request.is_private() && volume.route.parameters.is_private();
+  const auto error_handler = [cache = volume.cache, output = volume.output](const Error& error) {
+    report_error(cache    ? cache->name_key_in_error(error)
+                 : output ? output->name_output_in_error(error)
+                          : error);
   };
   JobDirectoryContext context{
-      {get_loop(), *affinity_, request.options, added.attachment, error_handler}};
-  if (request.is_job) {
+      .mount = {get_loop(), *affinity_, request.options, volume.attachment, error_handler},
+      .is_cancelled = [this] { return has_cancellation_; },
+      .may_stage = request.may_stage};
+  if (request.is_job || request.is_private()) {
     context.path_walk_handler =
         std::bind_front(&MountTableWatcher::check_path_walk, &mount_table_watcher_);
   }
-  added.mount = create_job_directory(std::move(context));
-  RAMVOL_RETURN_IF_ERROR(result);
-  result = added.mount->prepare();
-  is_volume_at_fault = !result && result.error().code != ErrorCode::kSystem;
-  RAMVOL_RETURN_IF_ERROR(result);
+  volume.mount = create_job_directory(std::move(context));
+  if (const Result<void> result = volume.mount->prepare(); !result) {
+    is_volume_at_fault = result.error().code != ErrorCode::kSystem;
+    return volume.describe_result(result);
+  }
   return directory_guard_.confirm_mount(request.options.directory, request.is_job)
       .map([&](const MountEntry& entry) {
-        added.mount_entry = entry;
+        volume.mount_entry = entry;
         if (!request.is_read_only && !entry.device.empty()) {
           limit_dirty_pages(entry.device);
         }
       });
 }
 
+Result<void> MountedVolumes::mount_attached_volumes() {
+  for (Volume& volume : volumes_) {
+    if (bool is_volume_at_fault = false; !volume.mount) {
+      RAMVOL_RETURN_IF_ERROR(mount_directory(volume, is_volume_at_fault));
+    }
+  }
+  return {};
+}
+
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
                                          const std::function<bool()>& is_cancelled) {
-  if (stack_->has_volume_token()) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "--cache needs the token of a tenant or the cluster secret, but the "
-                      "configuration has the token of one volume");
-  }
   JobCache cache(*request.cache);
   while (true) {
     const std::size_t volume_count = volumes_.size();
-    bool is_volume_at_fault = false;
-    Result<void> result =
-        attach_and_mount({.request = request, .cache = cache}, is_cancelled, is_volume_at_fault);
+    Result<void> result = add_volume({.request = request, .cache = cache}, is_cancelled);
+    bool is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
+    if (volumes_.size() > volume_count) {
+      result = mount_directory(volumes_.back(), is_volume_at_fault);
+    }
     if (!is_volume_at_fault || !cache.skip_restored_version(result.error())) {
-      return result.map_error(std::bind_front(&JobCache::name_key_in_error, cache));
+      return result;
     }
     if (volumes_.size() > volume_count) {
       std::ignore = volumes_.back().mount->discard();
@@ -233,28 +267,17 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
   }
 }
 
-Result<void> MountedVolumes::mount_volume(const MountRequest& request,
-                                          const std::function<bool()>& is_cancelled) {
-  if (request.cache) {
-    return mount_cache(request, is_cancelled);
-  }
-  if (request.release_action != ReleaseAction::kKeep) {
-    const auto check_level = [&](const auto& callback) {
-      stack_->get_root_client().check_feature_level(
-          kHolderActionFeatureLevel,
-          request.release_action == ReleaseAction::kSeal ? "--seal" : "--rm", callback);
-    };
-    if (const auto result = wait_for_root<void>(check_level, is_cancelled); !result || !*result) {
-      return result.value_or(Result<void>());
-    }
-  }
-  bool is_volume_at_fault = false;
-  return attach_and_mount({request}, is_cancelled, is_volume_at_fault);
-}
-
-// The first opening of the directories reports an unusable one before any volume is created.
+// An output is created before any wait, because it may replace only the volume that has its name
+// now. The first opening of the directories reports an unusable one before any named volume is
+// created.
 Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requests,
                                            const std::function<bool()>& is_cancelled) {
+  for (const MountRequest& request : requests) {
+    if (request.output && !is_cancelled()) {
+      RAMVOL_RETURN_IF_ERROR(
+          add_volume({.request = request, .output = NamedOutput(*request.output)}, is_cancelled));
+    }
+  }
   const Time start_time = get_loop().get_time();
   Result<void> result = wait_for_directories(requests, is_cancelled);
   const Duration waited_time = get_loop().get_time() - start_time;
@@ -264,9 +287,13 @@ Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requ
     }
   }
   for (MountRequest request : requests) {
+    request.busy_timeout -= std::min(request.busy_timeout, waited_time);
+    if (result && !is_cancelled() && !request.output) {
+      result =
+          request.cache ? mount_cache(request, is_cancelled) : add_volume({request}, is_cancelled);
+    }
     if (result && !is_cancelled()) {
-      request.busy_timeout -= std::min(request.busy_timeout, waited_time);
-      result = mount_volume(request, is_cancelled);
+      result = mount_attached_volumes();
     }
   }
   directory_guard_.release_directories();
@@ -284,7 +311,7 @@ std::vector<JobVolume> MountedVolumes::list_volumes() const {
   std::vector<JobVolume> volumes;
   volumes.reserve(volumes_.size());
   for (const Volume& volume : volumes_) {
-    if (!volume.cache) {
+    if (!volume.request.is_private()) {
       volumes.push_back(
           {volume.route, volume.request.options.directory, volume.request.is_read_only});
     }
@@ -300,6 +327,16 @@ std::vector<CacheResult> MountedVolumes::list_caches() const {
     }
   }
   return caches;
+}
+
+std::vector<OutputResult> MountedVolumes::list_named_outputs() const {
+  std::vector<OutputResult> outputs;
+  for (const Volume& volume : volumes_) {
+    if (volume.output) {
+      outputs.push_back(volume.output->get_result());
+    }
+  }
+  return outputs;
 }
 
 const MountRequest* MountedVolumes::find_unmounted_request() const {
@@ -337,27 +374,6 @@ Result<void> MountedVolumes::watch_mounts() {
                                              std::move(links));
 }
 
-// A writer_term above 1 shows that another writer came between the creation and the attachment.
-bool MountedVolumes::Volume::is_temporary() const {
-  return request.release_action == ReleaseAction::kRetire && route.is_created &&
-         attachment->get_info().writer_term == 1;
-}
-
-bool MountedVolumes::Volume::is_output() const {
-  return cache ? request.options.may_publish : !request.is_read_only && !is_temporary();
-}
-
-void MountedVolumes::Volume::cancel_seal() {
-  request.options.may_publish = false;
-  if (request.seals_volume()) {
-    request.release_action = cache ? ReleaseAction::kRetire : ReleaseAction::kKeep;
-  }
-}
-
-Result<void> MountedVolumes::Volume::describe_result(const Result<void>& result) const {
-  return cache && !result ? tl::unexpected(cache->name_key_in_error(result.error())) : result;
-}
-
 std::vector<JobOutput> MountedVolumes::list_outputs() const {
   std::vector<JobOutput> outputs;
   for (const Volume& volume : volumes_) {
@@ -373,88 +389,6 @@ bool MountedVolumes::has_pending_request() const {
   return std::ranges::any_of(volumes_, [](const Volume& volume) {
     return volume.mount->get_activity().has_pending_request;
   });
-}
-
-void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void>& result) {
-  handle_pending_signals();
-  for (Volume& volume : volumes_) {
-    if (completion == nullptr || !result || !volume.is_output()) {
-      continue;
-    }
-    const Result<void> check = completion->check_output(volume.request.options.directory);
-    if (!check && volume.cache) {
-      print_warning(fmt::format("key={} is not published, because {}",
-                                volume.cache->get_result().key, check.error().message));
-      volume.cancel_seal();
-    } else if (!check && !has_begun_sealing_) {
-      result = make_error(check.error().code, "volume={} {}, because {}", volume.route.name,
-                          volume.request.seals_volume() ? "is not sealed" : "fails the job",
-                          check.error().message);
-    }
-  }
-  if (completion == nullptr || !result) {
-    std::ranges::for_each(volumes_, &Volume::cancel_seal);
-  }
-}
-
-Result<void> MountedVolumes::stop_mount(Volume& volume) {
-  if (!volume.request.options.may_publish && !volume.request.seals_volume()) {
-    return volume.mount->discard();
-  }
-  return volume.mount->finish().map([&](const CloneSummary& summary) {
-    if (summary.copy_error) {
-      print_warning(
-          fmt::format("key={} keeps its version, because its layers could not be copied: {}",
-                      volume.cache->get_result().key, format_error(*summary.copy_error)));
-    }
-    if (summary.copy_error || !summary.is_changed) {
-      volume.cancel_seal();
-    } else {
-      volume.request.release_action =
-          summary.is_complete_copy ? ReleaseAction::kSealWithoutLayers : ReleaseAction::kSeal;
-    }
-  });
-}
-
-// The root would delete a retired volume by itself, but only after its replicas have reported.
-Result<void> MountedVolumes::release_volume(const Volume& volume) {
-  ReleaseAction action = volume.request.release_action;
-  if (action == ReleaseAction::kRetire && !volume.is_temporary()) {
-    action = ReleaseAction::kKeep;
-  }
-  RAMVOL_RETURN_IF_ERROR(stack_->wait_for_result<void>([&](const auto& callback) {
-    dynamic_cast<ClockedVolumeIo&>(*volume.attachment).release_with_action(action, callback);
-  }));
-  if (action == ReleaseAction::kRetire) {
-    std::ignore = stack_->wait_for_result<void>([&](const auto& callback) {
-      stack_->get_root_client().delete_volume_by_id(volume.route.volume_id, callback);
-    });
-  }
-  return {};
-}
-
-// Each step can take seconds, during which the job can be cancelled, so a review precedes each.
-Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
-  Result<void> result;
-  for (Volume& volume : volumes_) {
-    review_outputs(completion, result);
-    result = combine_results(result, volume.describe_result(stop_mount(volume)));
-  }
-  // The caches are mounted last. If one cannot be sealed, no volume of --seal is.
-  for (Volume& volume : std::views::reverse(volumes_)) {
-    review_outputs(completion, result);
-    has_begun_sealing_ |= !volume.cache && volume.request.seals_volume();
-    result = combine_results(result, volume.describe_result(release_volume(volume)));
-  }
-  for (Volume& volume : volumes_) {
-    review_outputs(completion, result);
-    if (volume.cache && volume.request.seals_volume()) {
-      volume.cache->publish_clone(*stack_, volume.route.volume_id);
-    } else if (volume.request.seals_volume()) {
-      stack_->report_seal(volume.route.name);
-    }
-  }
-  return result;
 }
 
 }  // namespace ramvol

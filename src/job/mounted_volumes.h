@@ -38,7 +38,8 @@ class MountedVolumes {
 
   // Unmounts and releases every volume, and returns the combined result. Seals and publishes only
   // what `completion` accepts, and only if every volume has saved its changes. An incomplete volume
-  // is an error, and an incomplete cache a warning. Must be called before the object is destroyed.
+  // or output is an error, and an incomplete cache a warning. Must be called before the object is
+  // destroyed.
   Result<void> unmount_all(const JobCompletion* completion = nullptr);
 
   [[nodiscard]] std::vector<JobOutput> list_outputs() const;
@@ -46,6 +47,8 @@ class MountedVolumes {
   [[nodiscard]] std::vector<JobVolume> list_volumes() const;
   // One for each request of a cache that has got a clone.
   [[nodiscard]] std::vector<CacheResult> list_caches() const;
+  // One for each request of an output that has got a volume.
+  [[nodiscard]] std::vector<OutputResult> list_named_outputs() const;
   [[nodiscard]] dev_t get_first_device() const { return volumes_.front().mount->get_device(); }
   [[nodiscard]] bool is_connected() const {
     return std::ranges::all_of(volumes_, &JobDirectory::is_connected, &Volume::mount);
@@ -68,17 +71,19 @@ class MountedVolumes {
     // Returns whether the release deletes it, unless it is sealed.
     [[nodiscard]] bool is_temporary() const;
     [[nodiscard]] bool is_output() const;
-    // Leaves a volume writable, and lets a clone be deleted.
+    // Leaves a volume writable, and lets a private one be deleted.
     void cancel_seal();
-    // See JobCache::name_key_in_error().
+    // Replaces the generated name of a private volume by its key or by the name of its output.
     [[nodiscard]] Result<void> describe_result(const Result<void>& result) const;
 
     MountRequest request;
     VolumeRoute route;
     std::shared_ptr<VolumeIo> attachment;
-    std::unique_ptr<JobDirectory> mount;
+    std::unique_ptr<JobDirectory> mount;  // Null until mount_directory().
     std::optional<JobCache> cache;
+    std::optional<NamedOutput> output;
     MountEntry mount_entry;
+    bool is_sealed = false;  // By this process.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -88,21 +93,27 @@ class MountedVolumes {
                                          const std::function<bool()>& is_cancelled);
   Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
                                     const std::function<bool()>& is_cancelled);
+  void find_route(Volume& volume, Callback<VolumeRoute> callback);
   // Sets the route and the attachment. Leaves the latter null if it is cancelled.
   Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
-  // Appends `volume` to volumes_ once it is attached. Sets `is_volume_at_fault` if the error is
-  // that its contents cannot be read.
-  Result<void> attach_and_mount(Volume volume, const std::function<bool()>& is_cancelled,
-                                bool& is_volume_at_fault);
-  Result<void> mount_volume(const MountRequest& request, const std::function<bool()>& is_cancelled);
+  // Attaches `volume` and appends it to volumes_, unless that fails or is cancelled.
+  Result<void> add_volume(Volume volume, const std::function<bool()>& is_cancelled);
+  Result<void> check_request(const MountRequest& request,
+                             const std::function<bool()>& is_cancelled);
+  // Sets `is_volume_at_fault` if the error is that the volume's contents cannot be read.
+  Result<void> mount_directory(Volume& volume, bool& is_volume_at_fault);
+  Result<void> mount_attached_volumes();
   Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
   void handle_pending_signals();
+
+  // The rest is in volume_release.cc.
+
   // Cancels the seal and the publication of each output that must not have them. Adds the error of
   // an incomplete volume to `result`, and cancels all of them if that is an error.
   void review_outputs(const JobCompletion* completion, Result<void>& result);
   static Result<void> stop_mount(Volume& volume);
-  Result<void> release_volume(const Volume& volume);
-  void find_route(Volume& volume, Callback<VolumeRoute> callback);
+  Result<void> release_volume(Volume& volume);
+  Result<void> publish_volume(Volume& volume);
 
   FileDescriptor signal_descriptor_;
   SignalHandler signal_handler_;
@@ -112,8 +123,10 @@ class MountedVolumes {
   DirectoryGuard directory_guard_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
-  // The seal of a volume cannot be undone, so a cancellation after the first one stops no other.
-  bool has_begun_sealing_ = false;
+  bool has_cancellation_ = false;  // A signal has asked for termination.
+  // Neither the seal of a named volume nor the publication of an output can be undone, so a
+  // cancellation after the first of them stops no other.
+  bool is_committing_ = false;
 };
 
 }  // namespace ramvol

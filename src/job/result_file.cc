@@ -30,17 +30,22 @@ Result<void> ResultFile::write_result(const JobResult& job, const Result<void>& 
                        {"created", route.is_created}});
   }
   Json caches = Json::array();
-  for (const auto& [key, restored_key, is_published] : job.caches) {
-    caches.push_back({{"key", key},
-                      {"restored_key", restored_key ? Json(*restored_key) : Json()},
-                      {"published", is_published}});
+  for (const CacheResult& cache : job.caches) {
+    caches.push_back({{"key", cache.key},
+                      {"restored_key", cache.restored_key ? Json(*cache.restored_key) : Json()},
+                      {"published", cache.is_published}});
+  }
+  Json outputs = Json::array();
+  for (const auto& [name, is_published] : job.outputs) {
+    outputs.push_back({{"name", name}, {"published", is_published ? Json(*is_published) : Json()}});
   }
   const Json result = {
       {"command_exit_code", job.command_exit_code ? Json(*job.command_exit_code) : Json()},
       {"error", outcome ? Json() : Json(get_error_name(outcome.error().code))},
       {"message", outcome ? Json() : Json(outcome.error().message)},
       {"volumes", volumes},
-      {"caches", caches}};
+      {"caches", caches},
+      {"outputs", outputs}};
   return write_small_file(path_, format_json(result), 0644, ExistingFile::kReplace);
 }
 

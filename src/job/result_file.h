@@ -8,6 +8,7 @@
 
 #include "job/job_cache.h"
 #include "job/mount_directory.h"
+#include "job/named_output.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {
@@ -22,6 +23,7 @@ struct JobResult {
   std::optional<int> command_exit_code;  // Empty if the command did not run.
   std::vector<JobVolume> volumes;        // Those that were attached.
   std::vector<CacheResult> caches;
+  std::vector<OutputResult> outputs;  // All that were requested.
 };
 
 class ResultFile {

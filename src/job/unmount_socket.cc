@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "base/listener.h"
+#include "base/terminal_text.h"
 #include "job/mount_directory.h"
 #include "os/mount_table.h"
 #include "os/mount_users.h"
@@ -23,7 +24,7 @@
 namespace ramvol {
 namespace {
 
-// A result is one message: the ErrorCode or 0, and then the error's text.
+// A result is one message: the ErrorCode or 0, and then the text of the error or of a warning.
 constexpr std::size_t kMaxUnmountResultBytes = 4096;
 
 Result<dev_t> find_mount_device(const std::filesystem::path& directory) {
@@ -40,15 +41,16 @@ Result<dev_t> find_mount_device(const std::filesystem::path& directory) {
   return makedev(status->stx_dev_major, status->stx_dev_minor);
 }
 
-std::string get_socket_name_prefix(dev_t device) {
-  return fmt::format("ramvol-mount/{}/", format_device(device));
+std::string get_socket_name_prefix(dev_t device, UnmountAction action) {
+  return fmt::format("ramvol-{}/{}/", action == UnmountAction::kPublish ? "publish" : "mount",
+                     format_device(device));
 }
 
-uid_t get_peer_uid(const FileDescriptor& socket) {
+ucred get_peer_credentials(const FileDescriptor& socket) {
   ucred credentials{.uid = static_cast<uid_t>(-1)};
   socklen_t length = sizeof(credentials);
   getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
-  return credentials.uid;
+  return credentials;
 }
 
 // Returns the options of the ramvol file system with that device number.
@@ -65,11 +67,11 @@ bool has_mount_option(const std::vector<std::string>& options, const std::string
 }
 
 // Any user can bind a name with the prefix, so only the mount's owner counts.
-std::vector<FileDescriptor> connect_to_listeners(dev_t device,
+std::vector<FileDescriptor> connect_to_listeners(dev_t device, UnmountAction action,
                                                  const std::vector<std::string>& options) {
   std::vector<FileDescriptor> sockets;
   std::ifstream file("/proc/net/unix");
-  const std::string marker = " @" + get_socket_name_prefix(device);
+  const std::string marker = " @" + get_socket_name_prefix(device, action);
   for (std::string line; std::getline(file, line);) {
     const std::size_t position = line.find(marker);
     if (position == std::string::npos) {
@@ -78,7 +80,7 @@ std::vector<FileDescriptor> connect_to_listeners(dev_t device,
     const SocketAddress address = to_abstract_socket_address(line.substr(position + 2));
     FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (connect(socket.get(), address.get(), address.length) == 0 &&
-        has_mount_option(options, fmt::format("user_id={}", get_peer_uid(socket)))) {
+        has_mount_option(options, fmt::format("user_id={}", get_peer_credentials(socket).uid))) {
       sockets.push_back(std::move(socket));
     }
   }
@@ -100,9 +102,14 @@ std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& so
     }
     std::array<char, kMaxUnmountResultBytes> message{};
     if (const ssize_t length = recv(ready->fd, message.data(), message.size(), 0); length > 0) {
-      return message[0] == 0 ? Result<void>()
-                             : make_error(static_cast<ErrorCode>(message[0]), "{}",
-                                          std::string_view(&message[1], length - 1));
+      const std::string_view text(&message[1], length - 1);
+      if (message[0] != 0) {
+        return make_error(static_cast<ErrorCode>(message[0]), "{}", text);
+      }
+      if (!text.empty()) {
+        print_warning(text);
+      }
+      return Result<void>();
     }
     descriptors.erase(ready);
   }
@@ -111,10 +118,10 @@ std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& so
 
 }  // namespace
 
-Result<UnmountListener> UnmountListener::create(dev_t device) {
+Result<UnmountListener> UnmountListener::create(dev_t device, UnmountAction action) {
   std::random_device random;
   const SocketAddress address = to_abstract_socket_address(
-      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(device), random(), random()));
+      fmt::format("{}{:08x}{:08x}", get_socket_name_prefix(device, action), random(), random()));
   UnmountListener self;
   self.listener_.reset(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (bind(self.listener_.get(), address.get(), address.length) != 0 ||
@@ -126,23 +133,25 @@ Result<UnmountListener> UnmountListener::create(dev_t device) {
 
 bool UnmountListener::accept_request(bool is_mount_connected) {
   FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (const uid_t uid = get_peer_uid(connection);
-      !is_mount_connected || (uid != 0 && uid != geteuid())) {
+  const ucred peer = get_peer_credentials(connection);
+  if (!is_mount_connected || (peer.uid != 0 && peer.uid != geteuid())) {
     return false;
   }
+  requester_pid_ = peer.pid;
   connections_.push_back(std::move(connection));
   return true;
 }
 
-void UnmountListener::send_result(const Result<void>& result) {
-  const std::string message =
-      result ? std::string(1, 0) : static_cast<char>(result.error().code) + result.error().message;
-  for (const FileDescriptor& connection : connections_) {
+void UnmountListener::send_result(const Result<void>& result, const std::string& warning) {
+  const std::string message = result
+                                  ? std::string(1, 0) + warning
+                                  : static_cast<char>(result.error().code) + result.error().message;
+  for (const FileDescriptor& connection : std::exchange(connections_, {})) {
     send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 }
 
-Result<void> request_unmount(const std::filesystem::path& directory) {
+Result<void> request_unmount(const std::filesystem::path& directory, UnmountAction action) {
   // Keeps the kernel from giving the device number to a later mount meanwhile.
   const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
   const Result<dev_t> device = find_mount_device(directory);
@@ -159,11 +168,17 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
   // A mount listens before it answers its first request.
   if (!is_dead_mount(directory)) {
     if (std::optional<Result<void>> result =
-            receive_result(connect_to_listeners(*device, *options))) {
+            receive_result(connect_to_listeners(*device, action, *options))) {
       return std::move(*result);
     }
     if (!is_dead_mount(directory)) {
       RAMVOL_RETURN_IF_ERROR(find_mount_device(directory));  // It may have ended by itself.
+      if (action == UnmountAction::kPublish) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "directory={} stays mounted: --publish needs a `ramvol mount --cache` or "
+                          "`--output` in this network namespace",
+                          directory.string());
+      }
       return make_error(ErrorCode::kInvalidArgument,
                         "directory={} belongs to `ramvol run` or to a mount "
                         "in another network namespace; send SIGTERM to that process",
@@ -171,6 +186,13 @@ Result<void> request_unmount(const std::filesystem::path& directory) {
     }
   }
   RAMVOL_RETURN_IF_ERROR(MountDirectory::open(directory, /*creates_missing=*/false));
+  if (action == UnmountAction::kPublish) {
+    return make_error(
+        ErrorCode::kUnknownOutcome,
+        "the process of the mount on directory={} has died, and has published nothing "
+        "unless it was publishing then; the mount was removed",
+        directory.string());
+  }
   if (has_mount_option(*options, "ro")) {
     return {};
   }

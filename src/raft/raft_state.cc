@@ -162,7 +162,7 @@ bool RaftState::has_ttl_left() const {
   const Duration ttl = store.identity->parameters.ttl;
   return awaits_publication(store.identity->parameters, store.get_volume_state()) ||
          (ttl > Duration::zero() &&
-         get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl);
+          get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl);
 }
 
 bool RaftState::is_after_renewals(std::optional<GroupTime> time) const {

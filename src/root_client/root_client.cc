@@ -379,11 +379,13 @@ void RootClient::create_output(const CreateOutputOptions& options, Callback<Volu
                          std::bind_front(&RootClient::request_output, this));
 }
 
-void RootClient::request_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback) {
+void RootClient::request_output(const CreateOutputOptions& options,
+                                Callback<VolumeRoute> callback) {
   control::Request request;
   control::CreateVolumeRequest& create = *request.mutable_create_output() =
       implementation_->encode_creation(
-          {.name = fmt::format("{}{:016x}", kUnpublishedNamePrefix, implementation_->runtime.generate_random()),
+          {.name = fmt::format("{}{:016x}", kUnpublishedNamePrefix,
+                               implementation_->runtime.generate_random()),
            .parameters = options.parameters,
            .near_node = options.near_node,
            .near_addresses = options.near_addresses});

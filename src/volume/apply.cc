@@ -184,7 +184,8 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
     const Duration previous_age = volume.attachment_age;
 
     if (header.kind != EntryKind::kWrite) {
-      decision.verdict = apply_attachment_entry(volume, index, header, entry.body, store.identity->parameters.is_private());
+      decision.verdict = apply_attachment_entry(volume, index, header, entry.body,
+                                                store.identity->parameters.is_private());
     } else if (decision.is_new) {
       record_write(volume, index, header, decision.verdict);
     }

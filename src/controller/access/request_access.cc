@@ -21,9 +21,11 @@ bool has_hexadecimal_suffix(std::string_view name, std::string_view prefix) {
 }
 
 // The clones of caches, unpublished outputs, and the deleted volumes that remain as layers, have
-// such names. They say nothing about the content, so a pattern that happens to match one must give no access.
+// such names. They say nothing about the content, so a pattern that happens to match one must give
+// no access.
 bool is_generated_name(std::string_view name) {
-  return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.") || has_hexadecimal_suffix(name, kUnpublishedNamePrefix);
+  return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.") ||
+         has_hexadecimal_suffix(name, kUnpublishedNamePrefix);
 }
 
 Resource describe_volume(const Volume& volume) {
@@ -110,8 +112,9 @@ class RequestAuthorizer {
       return authorize_name(Action::kWrite, name);
     }
     const Duration ttl = decode_record<VolumeParameters>(request.parameters()).ttl;
-    const bool is_private = (!output_name.empty() || (request.has_source() && source.parent_name().empty())) &&
-                                  ttl > Duration::zero() && ttl <= kMaxPrivateCloneTtl;
+    const bool is_private =
+        (!output_name.empty() || (request.has_source() && source.parent_name().empty())) &&
+        ttl > Duration::zero() && ttl <= kMaxPrivateCloneTtl;
     return authorize_tenant(is_private ? Action::kUseTenant : Action::kAccessAllNames);
   }
 

@@ -13,7 +13,8 @@
 namespace ramvol {
 namespace {
 
-// The output, the replaced volume, the generation of the name and the cluster's sequence, with slack.
+// The output, the replaced volume, the generation of the name and the cluster's sequence, with
+// slack.
 constexpr std::size_t kMaxPublicationRecordCount = 8;
 constexpr Duration kAbortRetryDelay = 1s;
 
@@ -47,7 +48,8 @@ tl::unexpected<Error> make_changed_name_error(const std::string& name) {
                     "volume={} was created, replaced or deleted after this job had started", name);
 }
 
-// Explains why the unpublished `output`, which is null if its record is erased, cannot be published.
+// Explains why the unpublished `output`, which is null if its record is erased, cannot be
+// published.
 Result<void> check_publication(ControllerContext& context, const Volume* output,
                                const control::PublishOutputRequest& request) {
   ClusterState& state = context.state;
@@ -108,14 +110,16 @@ void abort_output_after(ControllerContext& context, VolumeId volume_id, Duration
 }  // namespace
 
 Result<std::optional<control::Lineage>> prepare_output(ClusterState& state,
-                                                       control::CreateVolumeRequest& request, Time now) {
+                                                       control::CreateVolumeRequest& request,
+                                                       Time now) {
   const QualifiedName name{TenantId{request.label().tenant_id()}, request.label().output_name()};
   control::Lineage lineage;
   lineage.add_watched_keys(make_generation_key(name.name));
   if (const Volume* holder = state.find_volume_by_name(name)) {
     if (!request.replaces_output()) {
       return make_error(ErrorCode::kAlreadyExists,
-                        "volume={} exists; choose another name, delete it, or use `replace`", name.name);
+                        "volume={} exists; choose another name, delete it, or use `replace`",
+                        name.name);
     }
     lineage.set_replaced_volume_id(get_value(holder->volume_id));
   } else if (!state.frees_unknown_names()) {
@@ -173,14 +177,16 @@ void set_output_name(Volume& output, const std::string& name, std::uint64_t publ
 }
 
 void schedule_output_abort(ControllerContext& context, Volume& volume) {
-  if (volume.is_sealed && is_pending_output(volume) && !std::exchange(volume.has_abort_timer, true)) {
+  if (volume.is_sealed && is_pending_output(volume) &&
+      !std::exchange(volume.has_abort_timer, true)) {
     abort_output_after(context, volume.volume_id, context.tuning.publication_timeout);
   }
 }
 
 Result<void> check_inherited_outputs(ClusterState& state, const QualifiedName& name, Time now) {
-  for (const VolumeId volume_id : state.get_key_deletions().list_watchers(
-           {name.tenant_id, make_generation_key(name.name)}, get_root_volume_id(state.get_epoch()))) {
+  for (const VolumeId volume_id :
+       state.get_key_deletions().list_watchers({name.tenant_id, make_generation_key(name.name)},
+                                               get_root_volume_id(state.get_epoch()))) {
     const Volume& output = *state.find_volume(volume_id);
     if (is_pending_output(output) && may_have_unreported_publication(state, output) &&
         assess_volume(output, now) != control::VOLUME_LOST) {

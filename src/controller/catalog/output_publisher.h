@@ -15,7 +15,8 @@ inline bool is_output_request(const control::CreateVolumeRequest& request) {
 // Returns the lineage of a new output, and makes the parameters in `request` those of one. Fails if
 // a volume has the output's name, unless the request replaces it. Never returns an empty optional.
 Result<std::optional<control::Lineage>> prepare_output(ClusterState& state,
-                                                       control::CreateVolumeRequest& request, Time now);
+                                                       control::CreateVolumeRequest& request,
+                                                       Time now);
 
 // Idempotent. In one entry of the root's log, it either gives the output its name and deletes the
 // volume that it replaces, or aborts the output because the name's generation has changed. Returns

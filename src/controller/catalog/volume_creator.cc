@@ -32,8 +32,9 @@ bool has_failed_node(const PlacedReplica& replica) {
 
 // That holds for an output, and for the clone of a cache.
 bool has_random_name(const control::CreateVolumeRequest& request) {
-  return is_output_request(request) || (request.has_source() && request.source().parent_name().empty() &&
-         request.source().layer_ids().empty());
+  return is_output_request(request) ||
+         (request.has_source() && request.source().parent_name().empty() &&
+          request.source().layer_ids().empty());
 }
 
 // The root volume grows after its voters' capacity has been reserved. A small excess comes out of
@@ -213,10 +214,12 @@ bool VolumeCreator::start_plan(Creation& creation) {
   Waiter& waiter = creation.waiters.front();
   const std::string& near_name = waiter.request.near_node();
   const Time now = context_.runtime.get_time();
-  const auto lineage = is_output_request(waiter.request) ? prepare_output(state_, waiter.request, now) : resolve_clone_source(state_, waiter.request,
-                                            {.now = now,
-                                             .is_warming_up = membership_.is_warming_up(),
-                                             .may_wait = now + kPlanTime < waiter.deadline});
+  const auto lineage = is_output_request(waiter.request)
+                           ? prepare_output(state_, waiter.request, now)
+                           : resolve_clone_source(state_, waiter.request,
+                                                  {.now = now,
+                                                   .is_warming_up = membership_.is_warming_up(),
+                                                   .may_wait = now + kPlanTime < waiter.deadline});
   Result<void> refusal;
   if (!lineage) {
     refusal = tl::unexpected(lineage.error());
@@ -231,7 +234,9 @@ bool VolumeCreator::start_plan(Creation& creation) {
     return false;
   } else if (!state_.frees_unknown_names() && !has_random_name(waiter.request)) {
     refusal = make_unknown_volume_error(state_, waiter.request.label().name());
-  } else if (const Result<void> check = check_inherited_outputs(state_, get_qualified_name(waiter.request.label()), now); !check) {
+  } else if (const Result<void> check =
+                 check_inherited_outputs(state_, get_qualified_name(waiter.request.label()), now);
+             !check) {
     refusal = check;
   } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
     refusal = make_unknown_node_error(near_name);

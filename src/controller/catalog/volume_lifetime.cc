@@ -78,10 +78,9 @@ void delete_volume(ClusterState& state, Volume& volume) {
   } else {
     state.update_volume(volume, [&] {
       // Only its job knows the name of an unpublished cache clone, so a retry may create another.
-      volume.answers_retries |= volume.phase == control::PHASE_ACTIVE &&
-                                !volume.request_key.empty() &&
-                                (volume.lineage.watched_keys().empty() ||
-                                 volume.parameters.is_unpublished_output());
+      volume.answers_retries |=
+          volume.phase == control::PHASE_ACTIVE && !volume.request_key.empty() &&
+          (volume.lineage.watched_keys().empty() || volume.parameters.is_unpublished_output());
       volume.phase = control::PHASE_DELETED;
     });
   }

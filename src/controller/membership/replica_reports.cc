@@ -93,7 +93,8 @@ void rename_superseded_volume(ClusterState& state, Volume& volume) {
   }
 }
 
-// A replica learns of a publication by its parameters, and has had the output_name since its creation.
+// A replica learns of a publication by its parameters, and has had the output_name since its
+// creation.
 void apply_earlier_publication(ClusterState& state, Volume& volume) {
   const std::string name = volume.label.output_name();
   if (name.empty() || volume.parameters.is_unpublished_output()) {
@@ -101,7 +102,8 @@ void apply_earlier_publication(ClusterState& state, Volume& volume) {
   }
   mark_rare_branch("root.inherit_publication");
   Volume* other = state.find_volume_by_name(volume.qualify_name(name));
-  const bool gets_name = volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
+  const bool gets_name = volume.phase == control::PHASE_ACTIVE &&
+                         volume.parameters.is_deleted == 0 &&
                          (other == nullptr || other->volume_id < volume.volume_id);
   if (gets_name && other != nullptr) {
     rename_superseded_volume(state, *other);

@@ -32,7 +32,8 @@ class KeyDeletions {
   void remove_watcher(const QualifiedName& key, VolumeId clone_id);
 
   // Returns the volumes that watch `key` and have an id below `end_id`, in ascending order.
-  [[nodiscard]] std::vector<VolumeId> list_watchers(const QualifiedName& key, VolumeId end_id) const;
+  [[nodiscard]] std::vector<VolumeId> list_watchers(const QualifiedName& key,
+                                                    VolumeId end_id) const;
 
   // Does nothing if no clone watches `key`.
   void record_deletion(const QualifiedName& key, std::uint64_t sequence);

@@ -44,7 +44,8 @@ class RecordStore {
   void put_record(RecordLocation& location, std::string_view record);
   void erase_record(RecordLocation& location);
 
-  // Runs `change`, which puts or erases at most `max_record_count` records. They commit in one entry.
+  // Runs `change`, which puts or erases at most `max_record_count` records. They commit in one
+  // entry.
   void change_atomically(std::size_t max_record_count, const std::function<void()>& change);
 
   // Runs `function` once all changes so far have committed, which may be at once. Functions run in

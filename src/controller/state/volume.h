@@ -98,10 +98,10 @@ struct Volume {
   std::uint64_t indexed_version_bytes = 0;  // See ClusterState::get_versions_by_size().
   std::optional<Time> use_time;
   std::optional<control::VolumeState> own_state;  // Without its layers'.
-  bool is_stalled = false;   // Has had no leader for a while, so its copies make no progress.
-  bool is_dirty = false;     // Queued for reconciliation.
+  bool is_stalled = false;       // Has had no leader for a while, so its copies make no progress.
+  bool is_dirty = false;         // Queued for reconciliation.
   bool has_abort_timer = false;  // See schedule_output_abort().
-  bool is_retained = false;  // By DeletedRecords.
+  bool is_retained = false;      // By DeletedRecords.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.

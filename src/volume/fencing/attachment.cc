@@ -38,7 +38,8 @@ bool is_renewed(const VolumeState& state, const EntryHeader& header) {
   return header.stamp < state.expiry_time || (header.flags & EntryHeader::kIsRenewed) != 0;
 }
 
-Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder, bool is_private) {
+Verdict apply_grant(VolumeState& state, LogIndex index, const EntryHeader& header, Bytes holder,
+                    bool is_private) {
   if (header.attachment_id == state.writer.attachment_id) {
     mark_rare_branch("volume.repeated_grant");
     return has_live_attachment(state, header.stamp) ? Verdict::kOk : Verdict::kExpired;

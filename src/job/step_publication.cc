@@ -1,0 +1,50 @@
+#include "job/step_publication.h"
+
+#include "base/error.h"
+#include "job/job_identity.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+namespace {
+
+// A script can make each change in a new process, so a change counts even if its thread has gone.
+constexpr Duration kExitedWriterQuietPeriod = 250ms;
+constexpr Duration kStepWriterTimeout = JobCompletion::kWriterQuietPeriod + 500ms;
+constexpr Duration kStepCheckInterval = 10ms;
+
+// Returns for how long after its last change the directory counts as being written.
+Duration get_quiet_period(const DirectoryActivity& activity, Time request_time,
+                          pid_t requester_pid) {
+  if (activity.last_change_time > request_time) {
+    return JobCompletion::kWriterQuietPeriod;
+  }
+  // The shell that has run `ramvol unmount` is waiting for it.
+  const bool is_writer_idle = !activity.may_last_writer_exist ||
+                              is_ancestor_process(activity.last_writer_id, requester_pid);
+  return is_writer_idle ? kExitedWriterQuietPeriod : JobCompletion::kWriterQuietPeriod;
+}
+
+}  // namespace
+
+Result<void> wait_for_step_writers(EventLoop& loop, const JobOutput& output, pid_t requester_pid) {
+  for (const Time request_time = read_boot_clock();; loop.run_once(kStepCheckInterval)) {
+    const DirectoryActivity activity = output.mount->get_activity();
+    const Time now = read_boot_clock();
+    if (!activity.has_writable_files &&
+        now - activity.last_change_time >=
+            get_quiet_period(activity, request_time, requester_pid)) {
+      return {};
+    }
+    if (now - request_time >= kStepWriterTimeout) {
+      return make_error(
+          ErrorCode::kBusy,
+          "directory={} stays mounted and is not published, because a process {}; end "
+          "that process, and repeat the command",
+          output.directory,
+          activity.has_writable_files ? "has a file there open or mapped for writing"
+                                      : "still changes it");
+    }
+  }
+}
+
+}  // namespace ramvol

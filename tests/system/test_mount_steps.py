@@ -1,0 +1,98 @@
+"""`ramvol mount --cache`, `mount --output` and `unmount --publish`, for jobs with several steps."""
+
+import contextlib
+import mmap
+import subprocess
+
+import pytest
+
+from harness.programs import assert_error
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3)
+
+
+@contextlib.contextmanager
+def mount_private_directory(cluster, *options):
+    directory = cluster.make_path("private")
+    cluster.run("mount", *options, directory, "--size", "8MiB", "--detach")
+    try:
+        yield directory
+    finally:
+        cluster.run("unmount", directory, check=False)
+
+
+def read_files(cluster, option, name, mount_option):
+    directory = cluster.make_path("reader")
+    result = cluster.run(
+        "run", option, f"{name}:{directory}:{mount_option}", "--", "sh", "-c", "cat $0/*", directory
+    )
+    return result.stdout.decode()
+
+
+def test_only_unmount_with_publish_publishes_a_cache(cluster):
+    with mount_private_directory(cluster, "--cache", "main") as directory:
+        (directory / "a").write_text("first ")
+        cluster.run("unmount", directory, "--publish")
+    with mount_private_directory(cluster, "--cache", "branch,main") as directory:
+        (directory / "b").write_text("discarded ")
+        cluster.run("unmount", directory)
+    assert len(cluster.run_json("volume", "list")) == 1
+    with mount_private_directory(cluster, "--cache", "branch,main") as directory:
+        (directory / "c").write_text("second")
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--cache", "branch", "no-save") == "first second"
+
+
+def test_unmount_reports_a_publication_that_is_refused(cluster):
+    with contextlib.ExitStack() as exit_stack:
+        cache, first, second = (
+            exit_stack.enter_context(mount_private_directory(cluster, option, "name"))
+            for option in ("--cache", "--output", "--output")
+        )
+        for directory in (cache, first, second):
+            (directory / "a").write_text(directory.name)
+        cluster.run("cache", "delete", "name", check=False)
+        assert b"warning: key=name" in cluster.run("unmount", cache, "--publish").stderr
+        cluster.run("unmount", second, "--publish")
+        assert_error(cluster.run("unmount", first, "--publish", check=False), "already_exists")
+    assert read_files(cluster, "--volume", "name", "ro") == second.name
+    with mount_private_directory(cluster, "--output", "name", "--replace") as directory:
+        (directory / "a").write_text("replacement")
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--volume", "name", "ro") == "replacement"
+
+
+def test_publish_is_refused_while_a_mapping_is_writable(cluster):
+    with mount_private_directory(cluster, "--output", "artifact") as directory:
+        (directory / "a").write_text("old")
+        with (directory / "a").open("r+b") as file:
+            mapping = mmap.mmap(file.fileno(), 3)
+        with mapping:
+            assert_error(cluster.run("unmount", directory, "--publish", check=False), "busy")
+            mapping[:] = b"new"
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--volume", "artifact", "ro") == "new"
+
+
+def test_publish_is_refused_while_a_script_keeps_appending(cluster):
+    with mount_private_directory(cluster, "--output", "artifact") as directory:
+        script = "while :; do echo line >> $0/a; sleep 0.1; done"
+        with subprocess.Popen(["sh", "-c", script, directory]) as writer:
+            try:
+                wait_until((directory / "a").exists, "the script has written")
+                result = cluster.run("unmount", directory, "--publish", check=False)
+            finally:
+                writer.kill()
+        assert_error(result, "busy")
+        expected_text = (directory / "a").read_text()
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--volume", "artifact", "ro") == expected_text
+
+
+def test_publish_leaves_a_shared_volume_mounted(cluster, writer):
+    assert_error(cluster.run("unmount", writer.path, "--publish", check=False), "invalid_argument")
+    assert writer.path.is_mount()
