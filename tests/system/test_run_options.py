@@ -46,7 +46,7 @@ def test_result_file_tells_the_exit_code_from_an_error(cluster, tmp_path):
         "error": None,
         "message": None,
         "volumes": [{**volume, "created": True}],
-        "caches": [],
+        "caches": [], "outputs": [],
     }
     for bad_path in (tmp_path, tmp_path / "missing/result", cluster.directory / "work/result"):
         result = run_script(cluster, "echo ran", "--result-file", bad_path)

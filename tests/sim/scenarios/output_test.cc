@@ -1,0 +1,292 @@
+// Private volumes, and the publication of outputs. See docs/design/private-volumes.md.
+#include <gmock/gmock.h>
+
+#include "sim/runtime/random.h"
+#include "sim/scenarios/clone_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+struct OutputScenario : CloneScenario {
+  using CloneScenario::CloneScenario;
+
+  Result<VolumeId> create_output(bool replaces_existing = false) {
+    const CreateOutputOptions options{"artifact", {kMiB, 15s}, replaces_existing};
+    return call_root(&RootClient::create_output, options).map([this](const VolumeRoute& route) {
+      register_volume(cluster.get_volumes(), route);
+      return route.volume_id;
+    });
+  }
+
+  VolumeId seal_output(bool replaces_existing = false) {
+    const VolumeId output_id = create_output(replaces_existing).value();
+    EXPECT_OK(write_and_release(output_id, "job data"));
+    return output_id;
+  }
+
+  Result<void> publish_output(VolumeId output_id, Duration ttl = {}) {
+    return call_root(&RootClient::publish_output, "artifact", output_id, ttl);
+  }
+
+  // Returns 0 if no volume has the name.
+  VolumeId find_artifact() {
+    const Result<VolumeRoute> route = call_root(&RootClient::find_volume, "artifact");
+    EXPECT_TRUE(route || route.error().code == ErrorCode::kNotFound) << route.error().message;
+    return route ? route->volume_id : VolumeId{};
+  }
+
+  void drop_updates(const std::vector<SimulatedNode*>& nodes) {
+    filter_control_messages([nodes](const Host&, const Host& destination, const auto& envelope) {
+      return envelope.command().has_update_replica() && std::ranges::count(nodes, &destination) != 0
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+  }
+};
+
+class PrivateVolume : public testing::Test, protected OutputScenario {};
+using Outputs = PrivateVolume;
+
+TEST_F(PrivateVolume, HasOneWriterTermAndNoSealButItsWriters) {
+  for (const VolumeId volume_id : {create_output().value(), clone_cache({"key"}).route.volume_id}) {
+    ASSERT_OK(write_and_release(volume_id, "partial.", ReleaseAction::kKeep));
+
+    EXPECT_ERROR(cluster.attach_writer(volume_id), ErrorCode::kBusy);
+    EXPECT_ERROR(cluster.get_operator_client().start_seal(volume_id).wait_for_result(),
+                 ErrorCode::kBusy);
+  }
+}
+
+TEST_F(PrivateVolume, HasNoReaderBeforeItsSeal) {
+  const VolumeId volume_id = create_output().value();
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  ASSERT_OK(writer.write_bytes(0, "data"));
+
+  EXPECT_ERROR(cluster.attach_reader(volume_id), ErrorCode::kBusy);
+  EXPECT_EQ(writer.read_bytes(0, 4).value(), "data");
+
+  ASSERT_OK(writer.start_release(ReleaseAction::kSeal).wait_for_result());
+  EXPECT_EQ(cluster.attach_reader(volume_id).value().read_bytes(0, 4).value(), "data");
+}
+
+TEST(PrivateVolumeBeforeFinalization, IsRefusedAsAnOutputAndSharedAsAClone) {
+  OutputScenario scenario({.node_count = 3, .feature_level = 2});
+
+  EXPECT_ERROR(scenario.create_output(), ErrorCode::kInvalidArgument);
+  EXPECT_OK(scenario.cluster.attach_reader(scenario.clone_cache({"key"}).route.volume_id));
+}
+
+TEST_F(Outputs, NeedASeal) {
+  const VolumeId output_id = create_output().value();
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kInvalidArgument);
+
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_F(Outputs, GoToTheFirstPublisher) {
+  const VolumeId first_id = seal_output();
+  const VolumeId second_id = seal_output();
+
+  EXPECT_OK(publish_output(second_id));
+  EXPECT_ERROR(publish_output(first_id), ErrorCode::kAlreadyExists);
+
+  EXPECT_OK(publish_output(second_id));
+  EXPECT_ERROR(publish_output(first_id), ErrorCode::kAlreadyExists);
+  EXPECT_ERROR(create_output(), ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(wait_for_volumes({second_id}));
+}
+
+TEST_F(Outputs, ReplaceOnlyTheVolumeFromTheirStart) {
+  create_parent("artifact", "original");
+  const VolumeId late_id = seal_output(/*replaces_existing=*/true);
+  const VolumeId retry_id = seal_output(/*replaces_existing=*/true);
+  ASSERT_OK(publish_output(retry_id));
+
+  EXPECT_ERROR(publish_output(late_id), ErrorCode::kAlreadyExists);
+
+  EXPECT_EQ(find_artifact(), retry_id);
+  EXPECT_TRUE(wait_for_volumes({retry_id}));
+}
+
+TEST_F(Outputs, AreRefusedAfterADeletionAlsoByTheNextRootLeader) {
+  create_parent("artifact", "original");
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "artifact"));
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kAlreadyExists);
+  EXPECT_OK(publish_output(seal_output()));
+}
+
+TEST_F(Outputs, SucceedAVolumeThatHasExpiredUnlessItWasPublishedLater) {
+  ASSERT_OK(publish_output(seal_output(), /*ttl=*/3s));
+  const VolumeId late_id = seal_output(/*replaces_existing=*/true);
+  const VolumeId retry_id = seal_output(/*replaces_existing=*/true);
+  cluster.advance_time(8s);
+  ASSERT_EQ(find_artifact(), VolumeId{});
+
+  EXPECT_OK(publish_output(retry_id, /*ttl=*/3s));
+  cluster.advance_time(8s);
+  ASSERT_EQ(find_artifact(), VolumeId{});
+
+  EXPECT_ERROR(publish_output(late_id), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(Outputs, OutliveTheirShortTtlAndCountTheNewOneFromThePublication) {
+  const VolumeId output_id = seal_output();
+  cluster.advance_time(25s);
+
+  ASSERT_OK(publish_output(output_id, /*ttl=*/10s));
+
+  for (SimulatedNode* node : get_voters(output_id)) {
+    node->crash_daemon();
+  }
+  cluster.advance_time(9s);
+  EXPECT_EQ(find_artifact(), output_id);
+  EXPECT_TRUE(wait_for_volumes({}));
+}
+
+TEST_F(Outputs, AreNotRetiredByALeaderThatHasMissedThePublication) {
+  const VolumeId output_id = seal_output();
+  drop_updates({&cluster.get_leader(output_id)});
+
+  ASSERT_OK(publish_output(output_id));
+
+  cluster.advance_time(60s);
+  EXPECT_EQ(find_artifact(), output_id);
+}
+
+TEST_F(Outputs, AreAbortedIfTheJobDiesAfterTheSeal) {
+  const VolumeId old_id = create_parent("artifact", "original");
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+  cluster.get_leader(get_root_id()).crash_daemon();
+
+  cluster.advance_time(20s);
+  EXPECT_TRUE(wait_for_volumes({old_id}));
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kNotFound);
+}
+
+TEST_F(Outputs, ReplaceNothingOnceTheyAreLost) {
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+  cluster.advance_time(1s);
+  lose_volume(output_id);
+  cluster.advance_time(5s);
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kLost);
+  EXPECT_EQ(find_artifact(), VolumeId{});
+}
+
+TEST_F(Outputs, AreAcknowledgedOnlyOnceMostReplicasKnowOfThePublication) {
+  const VolumeId output_id = seal_output();
+  drop_updates(cluster.get_followers(output_id));
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kUnknownOutcome);
+  network.set_frame_filter({});
+}
+
+// Every voter of the root is lost. The output's replicas are on other nodes.
+class OutputOfRecoveredRoot : public testing::Test, protected OutputScenario {
+ protected:
+  OutputOfRecoveredRoot() : OutputScenario({.node_count = 12}) {}
+
+  VolumeId seal_output_outside_root() {
+    const std::vector<SimulatedNode*> voters = get_voters(get_root_id());
+    while (true) {
+      const VolumeId output_id = seal_output();
+      if (const auto nodes = get_voters(output_id);
+          std::ranges::find_first_of(nodes, voters) == nodes.end()) {
+        return output_id;
+      }
+      EXPECT_OK(call_root(&RootClient::delete_volume_by_id, output_id));
+    }
+  }
+
+  void lose_root() {
+    std::ranges::for_each(get_voters(get_root_id()), &SimulatedNode::replace_anchor);
+    network.set_frame_filter({});
+  }
+
+  void recover_root() { root_epoch = call_root(&RootClient::recover_root).value(); }
+};
+
+TEST_F(OutputOfRecoveredRoot, KeepsItsNameAndTtlAlthoughAnOutdatedReplicaReportsFirst) {
+  const VolumeId output_id = seal_output_outside_root();
+  const std::vector<SimulatedNode*> nodes = get_voters(output_id);
+  drop_updates({nodes[0]});
+  ASSERT_OK(publish_output(output_id, /*ttl=*/1h));
+  lose_root();
+  nodes[1]->stop_daemon();
+  nodes[2]->stop_daemon();
+  recover_root();
+  ASSERT_OK(call_root(&RootClient::release_names));
+  cluster.advance_time(60s);
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "artifact"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(create_output(), ErrorCode::kNoQuorum);
+
+  nodes[1]->start_daemon();
+  nodes[2]->start_daemon();
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_EQ(find_artifact(), output_id);
+  EXPECT_EQ(Duration(get_volume("artifact").ttl_ns()), 1h);
+  EXPECT_OK(publish_output(output_id));
+}
+
+TEST_F(OutputOfRecoveredRoot, IsNotPublishedIfItsJobStartedBefore) {
+  const VolumeId output_id = seal_output_outside_root();
+  lose_root();
+  recover_root();
+  ASSERT_TRUE(wait_until_settled());
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kNotFound);
+
+  EXPECT_OK(publish_output(seal_output()));
+}
+
+// Two attempts publish at once, and one fault hits at a random moment of their publications.
+class OutputUnderFault : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(OutputUnderFault, LeavesTheOldVolumeOrOneNewOneAndGivesTrueAnswers) {
+  OutputScenario scenario({.seed = GetParam(), .node_count = 5});
+  SimulatedCluster& cluster = scenario.cluster;
+  Random random(GetParam());
+  VolumeId holder_id = scenario.create_parent("artifact", "original");
+  const std::array clients{&cluster.add_client(), &cluster.add_client()};
+  for (int round = 0; round < 10; ++round) {
+    const std::array output_ids{scenario.seal_output(true), scenario.seal_output(true)};
+    SimulatedNode& node = random.draw_boolean(0.7) ? cluster.get_leader(scenario.get_root_id())
+                                                   : cluster.get_leader(output_ids[0]);
+    std::vector<PendingResult<void>> publications;
+    for (std::size_t index = 0; index < clients.size(); ++index) {
+      publications.push_back(clients[index]->call_root(&RootClient::publish_output, "artifact",
+                                                       output_ids[index], Duration()));
+    }
+    cluster.advance_time(random.draw_duration(10us, 10ms));
+    if (const double fraction = random.draw_fraction(); fraction < 0.4) {
+      node.crash_daemon();
+    } else {
+      scenario.network.isolate_host(fraction < 0.7 ? static_cast<Host&>(node) : *clients[0]);
+    }
+    cluster.advance_time(random.draw_duration(1s, 12s));
+    scenario.network.heal_partitions();
+    const std::array results{publications[0].wait_for_result(), publications[1].wait_for_result()};
+    cluster.advance_time(10s);
+
+    const VolumeId previous_id = std::exchange(holder_id, scenario.find_artifact());
+    EXPECT_THAT(holder_id, testing::AnyOf(previous_id, output_ids[0], output_ids[1]));
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (results[index] || results[index].error().code != ErrorCode::kUnknownOutcome) {
+        EXPECT_EQ(results[index].has_value(), holder_id == output_ids[index]) << "round=" << round;
+      }
+    }
+    cluster.advance_time(10s);
+    ASSERT_TRUE(scenario.wait_for_volumes({holder_id})) << "round=" << round;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutputUnderFault, testing::Range<std::uint64_t>(0, 8));
+
+}  // namespace
+}  // namespace ramvol::sim
