@@ -81,6 +81,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The event loop and its buffers](design/transport.md)
 - [Authentication and encryption](design/transport-security.md)
 - [The TLS record layer](design/tls-record-layer.md)
+- [Copies before a node is dead](design/early-copy.md)
 - [Tokens with claims, their revocation, and the rotation of the secret](design/tokens-with-claims.md)
 - [Shared memory against a Unix socket](design/shared-memory.md)
 - [Polling against sleeping](design/polling.md)

@@ -30,6 +30,8 @@ inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
 inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
 // Nodes that forward their clients' requests to the root leader.
 inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
+// Member::kRetained.
+inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 inline constexpr std::uint32_t kMaxFeatureLevel = 3;
 
 }  // namespace ramvol

@@ -413,6 +413,7 @@ void RootSession::probe_peer(const control::ProbePeer& command) {
         control::NodeReport report;
         control::PeerProbeResult& peer = *report.add_peer_results();
         peer.set_incarnation(command.incarnation());
+        peer.set_was_refused(!result && result.error() == RpcFailure::kRefused);
         peer.set_has_answered(result && result->probe().incarnation() == command.incarnation() &&
                               std::max(result->probe().max_feature_level(), kInitialFeatureLevel) >=
                                   local_state_.get_view().feature_level());

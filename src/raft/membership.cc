@@ -10,14 +10,16 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
   Configuration next{.version = current.version + 1, .intent_id = intent_id};
   for (Member member : current.get_members()) {
     if (member.is_voter()) {
-      const bool is_target =
-          std::ranges::find(target, member.replica_id, &Member::replica_id) != target.end();
-      member.flags = Member::kVoter | (is_target ? Member::kTarget : 0);
+      const auto listed = std::ranges::find(target, member.replica_id, &Member::replica_id);
+      member.flags = Member::kVoter;
+      if (listed != target.end()) {
+        member.flags |= listed->is_retained() ? Member::kRetained : Member::kTarget;
+      }
       next.add_member(member);
     }
   }
   for (Member member : target) {
-    if (next.find_member(member.replica_id) != nullptr) {
+    if (next.find_member(member.replica_id) != nullptr || member.is_retained()) {
       continue;
     }
     if (next.member_count == kMaxMembers) {
@@ -61,7 +63,8 @@ bool can_advance_configuration(const Configuration& current,
   const bool is_move = is_ready_voter_leaving(current, is_ready);
   const auto permits_change = [&](const Member& member) {
     const bool is_target = (member.flags & Member::kTarget) != 0;
-    return is_ready(member) || (member.is_voter() && !(is_move && is_target));
+    return !member.is_retained() &&
+           (is_ready(member) || (member.is_voter() && !(is_move && is_target)));
   };
   return current.is_joint() || (std::ranges::all_of(current.get_members(), permits_change) &&
                                 advance_configuration(current).has_quorum(is_ready));

@@ -16,6 +16,7 @@
 namespace ramvol {
 
 // Keeps the voters, drops learners outside `target`, and adds the rest of `target` as learners.
+// A voter with kRetained in `target` keeps that flag instead of becoming a target.
 // Returns nothing if `target` is empty or the members would exceed kMaxMembers.
 std::optional<Configuration> plan_configuration(const Configuration& current,
                                                 std::uint64_t intent_id,

@@ -20,6 +20,8 @@ struct Member {
   static constexpr std::uint16_t kVoter = 1;          // In a joint configuration: the new half.
   static constexpr std::uint16_t kOutgoingVoter = 2;  // Only in a joint configuration.
   static constexpr std::uint16_t kTarget = 4;         // A voter once the current intent is reached.
+  // A voter that is no target, but whose replacement waits for a later intent.
+  static constexpr std::uint16_t kRetained = 8;
 
   Incarnation incarnation;
   Address address;
@@ -28,6 +30,7 @@ struct Member {
 
   // False for a learner.
   [[nodiscard]] bool is_voter() const { return (flags & (kVoter | kOutgoingVoter)) != 0; }
+  [[nodiscard]] bool is_retained() const { return (flags & kRetained) != 0; }
   bool operator==(const Member&) const = default;
 };
 

@@ -88,9 +88,14 @@ void Membership::record_peer_result(const control::PeerProbeResult& result) {
   if (node != nullptr && result.has_answered()) {
     mark_rare_branch("root.peer_reaches_silent_node");
     node->last_peer_contact_time = clock_.get_elapsed();
-    node->failed_peer_probe_count = 0;
+    node->failed_peer_probe_count = node->refused_peer_probe_count = 0;
+  } else if (node != nullptr && !result.was_refused()) {
+    ++node->failed_peer_probe_count;
   } else if (node != nullptr) {
     ++node->failed_peer_probe_count;
+    if (++node->refused_peer_probe_count == kSurveyedPeerCount) {
+      state_.mark_volumes_dirty(*node);
+    }
   }
 }
 
@@ -122,6 +127,9 @@ void Membership::handle_probe_result(Node& node, const RpcResult& result) {
   node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_reporting();
   if (node.is_refusing) {
     mark_suspect(node);
+    if (node.liveness == Liveness::kSuspect && !is_refusing_peers(node)) {
+      start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
+    }
   }
   if (!result || !result->has_probe()) {
     return;
@@ -157,6 +165,7 @@ void Membership::add_successor(const Node& node, const Incarnation& incarnation)
 
 void Membership::mark_suspect(Node& node) {
   if (node.liveness < Liveness::kSuspect) {
+    node.refused_peer_probe_count = 0;
     set_liveness(node, Liveness::kSuspect);
   }
 }

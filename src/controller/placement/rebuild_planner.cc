@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/feature_level.h"
 #include "control/limits.h"
+#include "controller/membership/peer_survey.h"
 
 namespace ramvol {
 namespace {
@@ -227,6 +229,50 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
   return make_plan(kept);
 }
 
+bool is_on_refusing_node(const PlacedReplica* replica) { return is_refusing_peers(*replica->node); }
+
+// `kept` are all targets.
+bool should_copy_early(const ClusterState& state, const Volume& volume, const Replicas& kept) {
+  return std::ranges::count_if(kept, is_on_refusing_node) == 1 && !volume.is_root() &&
+         !volume.has_pending_intent() && state.get_feature_level() >= kEarlyCopyFeatureLevel;
+}
+
+// An early copy leaves space and copy slots for the rebuilds of replicas that are certainly lost.
+tl::expected<RebuildPlan, PlanFailure> plan_early_copy(const ControllerContext& context,
+                                                       const Volume& volume, Replicas kept) {
+  std::erase_if(kept, is_on_refusing_node);
+  PlacementRequest request =
+      make_rebuild_request(context, volume, kept, 1, context.state.get_required_domain_count(),
+                           SpaceLimit::kMassRebuild);
+  request.max_copy_count /= 2;
+  Placement placement = choose_nodes(context.state.get_topology(), request);
+  if (placement.nodes.empty()) {
+    return tl::unexpected(get_failure(placement));
+  }
+  RebuildPlan plan = make_plan(kept, std::move(placement.nodes));
+  plan.is_early_copy = true;
+  return plan;
+}
+
+// Returns the intent that ends an early copy, or nothing while that should continue. The learner
+// replaces the retained voter once that is dead. If the voter returns or any other replica needs a
+// change, the volume goes back to its voters, and the next plan starts from there.
+std::optional<RebuildPlan> plan_end_of_early_copy(const Volume& volume, const Targets& targets) {
+  const PlacedReplica* retained = volume.find_retained_voter();
+  const bool has_failed =
+      retained == nullptr || retained->is_destroyed() || retained->node->is_dead_or_gone();
+  if (!has_failed && !retained->node->is_connected() && targets.kept.size() == targets.get_size()) {
+    return std::nullopt;
+  }
+  Replicas kept;
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (has_failed ? replica.is_target() : replica.is_voter()) {
+      kept.push_back(&replica);
+    }
+  }
+  return make_plan(kept);
+}
+
 }  // namespace
 
 std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
@@ -237,8 +283,16 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
     return std::nullopt;
   }
   const Targets targets = classify_targets(context, volume, *leader);
+  if (volume.lineage.has_early_copy()) {
+    return plan_end_of_early_copy(volume, targets)
+               ? std::optional(RebuildNeed{RebuildPriority::kMissingVoter})
+               : std::nullopt;
+  }
   const bool is_incomplete = !targets.failed.empty() || targets.get_size() < kReplicaCount;
   if (!is_incomplete && targets.draining.empty()) {
+    if (should_copy_early(context.state, volume, targets.kept)) {
+      return RebuildNeed{RebuildPriority::kEarlyCopy, /*is_caused_by_silence=*/true};
+    }
     const bool is_needed = targets.get_size() < get_voter_count(context.state, volume) ||
                            should_spread(context.state, volume, *leader, targets.kept) ||
                            needs_first_intent(volume);
@@ -283,8 +337,17 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
     return tl::unexpected(PlanFailure::kWait);
   }
   Targets targets = classify_targets(context, volume, *leader);
+  if (volume.lineage.has_early_copy()) {
+    if (std::optional<RebuildPlan> plan = plan_end_of_early_copy(volume, targets)) {
+      return std::move(*plan);
+    }
+    return tl::unexpected(PlanFailure::kWait);
+  }
   const std::size_t voter_count = get_voter_count(context.state, volume);
   if (targets.kept.size() == targets.get_size() && targets.kept.size() >= voter_count) {
+    if (should_copy_early(context.state, volume, targets.kept)) {
+      return plan_early_copy(context, volume, targets.kept);
+    }
     if (needs_first_intent(volume)) {
       return make_plan(targets.kept);
     }

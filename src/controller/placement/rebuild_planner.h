@@ -15,7 +15,9 @@ enum class RebuildPriority : std::uint8_t {
   kNoSpareVoter,  // One more failure takes the majority, and a voter is already leaving or behind.
   kMissingVoter,
   kDrain,
-  kOptional,  // Spreads the replicas over more failure domains, or grows the root group.
+  // The rest evict nothing, and `status` does not count them as waiting.
+  kEarlyCopy,  // To a learner, while the voter that it may replace is not yet dead.
+  kOptional,   // Spreads the replicas over more failure domains, or grows the root group.
 };
 
 struct RebuildNeed {
@@ -29,6 +31,7 @@ struct RebuildNeed {
 struct RebuildPlan {
   std::vector<ReplicaId> kept_ids;
   std::vector<Node*> new_nodes;
+  bool is_early_copy = false;  // See Lineage::has_early_copy.
 };
 
 enum class PlanFailure : std::uint8_t { kWait, kNoSpace };

@@ -104,7 +104,7 @@ void Rebuilder::run_step() {
     const auto plan = plan_rebuild(context_, volume, space_limit,
                                    now - entry.enqueue_time >= ControlTuning::kRootShrinkDelay);
     const bool is_reclaiming =
-        !plan && key.first != RebuildPriority::kOptional && reclaim_space(volume, space_limit);
+        !plan && key.first < RebuildPriority::kEarlyCopy && reclaim_space(volume, space_limit);
     entry.is_blocked = !plan && plan.error() == PlanFailure::kNoSpace && !is_reclaiming;
     has_pass_waited_ |= !plan && !entry.is_blocked;
     if (plan) {
@@ -140,7 +140,10 @@ void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {
   const std::uint64_t intent_id = state_.allocate_sequence();
   state_.update_volume(volume, [&] {
     volume.intent_id = intent_id;
-    volume.learner_stall_time.reset();
+    volume.lineage.set_has_early_copy(plan.is_early_copy);
+    if (!plan.new_nodes.empty()) {
+      volume.learner_stall_time.reset();
+    }
     volume.last_command_time = {};
     for (PlacedReplica& replica : volume.replicas) {
       if (absl::c_linear_search(plan.kept_ids, replica.replica_id)) {
@@ -164,7 +167,8 @@ void Rebuilder::start_rebuild(Volume& volume, const RebuildPlan& plan) {
       target_names.push_back(replica.node->get_name());
     }
   }
-  spdlog::info("volume={} moves to {}", volume.get_name(), fmt::join(target_names, ", "));
+  spdlog::info("volume={} {} to {}", volume.get_name(),
+               plan.is_early_copy ? "prepares to move" : "moves", fmt::join(target_names, ", "));
 }
 
 control::RebuildStatus Rebuilder::get_status() const {
@@ -181,7 +185,7 @@ control::RebuildStatus Rebuilder::get_status() const {
     }
   }
   for (const auto& [key, entry] : queue_) {
-    if (key.first == RebuildPriority::kOptional) {
+    if (key.first >= RebuildPriority::kEarlyCopy) {
       break;
     }
     const Volume& volume = *state_.find_volume(key.second);
@@ -213,7 +217,7 @@ control::RebuildStatus Rebuilder::get_status() const {
 
 std::string Rebuilder::describe_rebuild(const Volume& volume) const {
   const auto priority = priorities_.find(volume.volume_id);
-  if (priority != priorities_.end() && priority->second != RebuildPriority::kOptional) {
+  if (priority != priorities_.end() && priority->second < RebuildPriority::kEarlyCopy) {
     const QueueEntry& entry = queue_.at({priority->second, volume.volume_id});
     return entry.is_blocked ? describe_blockage(volume, entry) : "a rebuild is queued";
   }

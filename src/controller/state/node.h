@@ -62,9 +62,10 @@ struct Node {
   Time placement_backoff_time{};  // It has failed to create a replica, and gets none until then.
 
   // Failure detection.
-  Duration last_report_time{};              // On the controller's RunningClock.
-  Duration last_peer_contact_time{};        // When another node last said that it had reached it.
-  std::size_t failed_peer_probe_count = 0;  // Since the later of those two times.
+  Duration last_report_time{};               // On the controller's RunningClock.
+  Duration last_peer_contact_time{};         // When another node last said that it had reached it.
+  std::size_t failed_peer_probe_count = 0;   // Since the later of those two times.
+  std::size_t refused_peer_probe_count = 0;  // Since it became suspect.
   std::optional<Duration> reconnect_deadline;  // Empty until a new leader has invited it.
   TimerId check_timer;
   bool is_being_probed = false;

@@ -69,7 +69,17 @@ Configuration Volume::get_target() const {
       target.add_member(make_member(replica, Member::kVoter | Member::kTarget));
     }
   }
+  if (const PlacedReplica* retained = find_retained_voter()) {
+    target.add_member(make_member(*retained, Member::kVoter | Member::kRetained));
+  }
   return target;
+}
+
+const PlacedReplica* Volume::find_retained_voter() const {
+  const auto retained = std::ranges::find_if(replicas, [this](const PlacedReplica& replica) {
+    return lineage.has_early_copy() && replica.is_voter() && !replica.is_target();
+  });
+  return retained == replicas.end() ? nullptr : &*retained;
 }
 
 bool Volume::has_pending_intent() const {

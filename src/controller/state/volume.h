@@ -143,7 +143,10 @@ struct Volume {
 
   [[nodiscard]] Configuration get_configuration() const;
 
-  // Returns the intent, as a configuration in which each target is a voter.
+  // Returns the voter that an early copy may replace, or null.
+  [[nodiscard]] const PlacedReplica* find_retained_voter() const;
+
+  // Returns the intent, as a configuration of the targets as voters, and of any retained voter.
   [[nodiscard]] Configuration get_target() const;
 
   // Returns whether the group has yet to reach the intent.

@@ -76,6 +76,7 @@ class Host {
   // Hosts with the same link are on one machine. Set it before the host's first connection.
   MachineLink* machine_link = nullptr;
   bool has_handshake_backlog = false;  // Only what its runtime reports: it delays nothing.
+  bool refuses_connections = false;    // As a firewall can make it, although it listens.
 
  protected:
   [[nodiscard]] Random& get_random() { return random_; }

@@ -258,7 +258,7 @@ void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
   }
   const std::shared_ptr<Socket> acceptor = get_peer(socket);
   acceptor->boot_count = destination.boot_count_;
-  if (!destination.is_listening_) {
+  if (!destination.is_listening_ || destination.refuses_connections) {
     acceptor->is_closed = true;
     send_close(acceptor, CloseReason::kRefused);
     return;
