@@ -3,7 +3,8 @@ set(CPACK_PACKAGING_INSTALL_PREFIX /usr)
 
 install(TARGETS ramvol ramvol-anchor ramvold DESTINATION bin)
 install(TARGETS ramvol_shared DESTINATION lib)
-install(TARGETS ramvol_nbd_plugin ramvol-bench ramvol-monitor DESTINATION lib/ramvol)
+install(TARGETS ramvol_nbd_plugin ramvol-archive ramvol-bench ramvol-monitor
+        DESTINATION lib/ramvol)
 install(DIRECTORY ../include/ramvol DESTINATION include)
 install(DIRECTORY ../docs DESTINATION share/doc/ramvol)
 install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/ramvol)

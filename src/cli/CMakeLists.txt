@@ -17,6 +17,8 @@ target_link_libraries(ramvol ramvol_cli)
 
 add_executable(ramvol-monitor monitor_main.cc)
 target_link_libraries(ramvol-monitor ramvol_monitor ramvol_cli)
-set_target_properties(ramvol-monitor PROPERTIES
+add_executable(ramvol-archive archive_main.cc)
+target_link_libraries(ramvol-archive ramvol_archive ramvol_cli)
+set_target_properties(ramvol-monitor ramvol-archive PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/ramvol)
-add_dependencies(ramvol ramvol-bench ramvol-monitor)
+add_dependencies(ramvol ramvol-archive ramvol-bench ramvol-monitor)

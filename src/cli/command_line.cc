@@ -58,21 +58,25 @@ void CommandLine::add_group(const std::string& name, const std::string& descript
   add_common_options(*program_.add_subcommand(name, description)->require_subcommand(1));
 }
 
+CLI::App& CommandLine::create_command(const std::string& path, const std::string& description) {
+  const std::size_t separator = path.find(' ');
+  return separator == std::string::npos
+             ? *program_.add_subcommand(path, description)
+             : *program_.get_subcommand(path.substr(0, separator))
+                    ->add_subcommand(path.substr(separator + 1), description);
+}
+
 CLI::App& CommandLine::add_command(const std::string& path, const std::string& description,
                                    Handler handler) {
-  const std::size_t separator = path.find(' ');
-  CLI::App& command = separator == std::string::npos
-                          ? *program_.add_subcommand(path, description)
-                          : *program_.get_subcommand(path.substr(0, separator))
-                                 ->add_subcommand(path.substr(separator + 1), description);
+  CLI::App& command = create_command(path, description);
   add_common_options(command);
   command.callback([this, handler = std::move(handler)] { selected_handler_ = handler; });
   return command;
 }
 
-void CommandLine::add_external_command(const std::string& name, const std::string& description,
+void CommandLine::add_external_command(const std::string& path, const std::string& description,
                                        const std::string& program_name) {
-  program_.add_subcommand(name, description)->preparse_callback([this, program_name](std::size_t) {
+  create_command(path, description).preparse_callback([this, program_name](std::size_t) {
     external_program_name_ = program_name;
     throw CLI::Success();  // Ends the parsing.
   });

@@ -42,13 +42,14 @@ class CommandLine {
   }
 
   // Adds a command that executes lib/ramvol/`program_name`, with all arguments unchanged.
-  void add_external_command(const std::string& name, const std::string& description,
+  void add_external_command(const std::string& path, const std::string& description,
                             const std::string& program_name);
 
   // Parses the arguments, runs the selected command and returns the process exit code.
   int run_command(int argument_count, char** arguments);
 
  private:
+  CLI::App& create_command(const std::string& path, const std::string& description);
   void add_common_options(CLI::App& command);
   [[nodiscard]] std::string describe_usage_error(const CLI::ParseError& error) const;
 

@@ -25,5 +25,12 @@ int main(int argument_count, char** arguments) {
                                     "ramvol-bench");
   command_line.add_external_command("scenario", "Check a cluster under load and faults",
                                     "ramvol-bench");
+  for (const auto& [path, description] :
+       {std::pair{"volume import", "Create a volume from a tar stream"},
+        {"volume export", "Write a files volume to stdout as a tar stream"},
+        {"cache import", "Publish a tar stream as the version of a key"},
+        {"cache export", "Write the version of a key to stdout as a tar stream"}}) {
+    command_line.add_external_command(path, description, "ramvol-archive");
+  }
   return command_line.run_command(argument_count, arguments);
 }

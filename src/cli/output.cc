@@ -56,8 +56,10 @@ void ProgressBar::show_progress(std::uint64_t completed, std::uint64_t total,
                                 std::string_view label, std::string_view detail) {
   constexpr std::uint64_t kBarWidth = 20;
   const std::uint64_t filled_width = completed >= total ? kBarWidth : kBarWidth * completed / total;
-  std::string line = fmt::format("[{:.<{}}] {}/{} {}", std::string(filled_width, '#'), kBarWidth,
-                                 completed, total, label);
+  std::string line = completed > 0 && total == 0
+                         ? fmt::format("{} {}", completed, label)
+                         : fmt::format("[{:.<{}}] {}/{} {}", std::string(filled_width, '#'),
+                                       kBarWidth, completed, total, label);
   const auto now = std::chrono::steady_clock::now();
   if (completed != 0 && completed < total) {
     const auto time_left = (now - start_time_) / completed * (total - completed);

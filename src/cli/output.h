@@ -40,6 +40,7 @@ class ProgressBar {
   ~ProgressBar();
 
   // Shows "[##..] <completed>/<total> <label>", the time left at the rate so far, and `detail`.
+  // A `total` of 0 is unknown, and gives no bar.
   void show_progress(std::uint64_t completed, std::uint64_t total, std::string_view label,
                      std::string_view detail);
 

@@ -67,6 +67,7 @@ def check_main_job(prefix, directory):
         check_recipes(directory / "checkout", environment)
         nodes = run_command(ramvol, "node", "list", "--json", env=environment).stdout.decode()
         assert f"{prefix}/bin/ramvold" in nodes
+        assert b"--seal" in run_command(ramvol, "volume", "import", "--help").stdout
         result = run_command(ramvol, "monitor", "--interval", 0, env=environment, check=False)
         assert "--interval must be" in assert_error(result, "invalid_argument")
     finally:

@@ -45,12 +45,14 @@ Result<void> DirectorySource::read_tree(VolumeBuilder& builder) {
     result = levels_.back().remaining_entries.empty() ? leave_directory() : import_entry(builder);
   }
   if (!result) {
-    return make_error(result.error().code, "cannot import path={:?}: {}", format_current_path(),
-                      result.error().message);
+    return make_error(result.error().code, "cannot import path={}: {}",
+                      quote_name(format_current_path()), result.error().message);
   }
-  // Such a file has a name outside the root directory.
+  // A stored file that the walk has not found is outside the root directory.
   for (const auto& [local_id, inode_id] : stored_files_) {
-    RAMVOL_RETURN_IF_ERROR(builder.delete_inode(inode_id));
+    if (builder.get_tree().get_inode(inode_id).is_orphan()) {
+      RAMVOL_RETURN_IF_ERROR(builder.delete_inode(inode_id));
+    }
   }
   return {};
 }
@@ -71,7 +73,7 @@ Result<void> DirectorySource::enter_directory(FileDescriptor directory, InodeId 
     for (ssize_t offset = 0; offset < length;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&listing_buffer_[offset]);
       if (const std::string_view name = entry->d_name; name != "." && name != "..") {
-        level.remaining_entries.push_back({std::string(name), entry->d_type});
+        level.remaining_entries.push_back({std::string(name), entry->d_type, entry->d_ino});
       }
       offset += entry->d_reclen;
     }
@@ -100,6 +102,12 @@ Result<void> DirectorySource::leave_directory() {
 Result<void> DirectorySource::import_entry(VolumeBuilder& builder) {
   Level& level = levels_.back();
   const Entry& entry = level.remaining_entries.back();
+  if (const auto stored_file = stored_files_.find(entry.local_id);
+      stored_file != stored_files_.end()) {
+    return builder.add_entry(level.inode_id, entry.name, stored_file->second).map([&] {
+      level.remaining_entries.pop_back();
+    });
+  }
   struct stat status{};
   Result<FileDescriptor> file =
       open_local_entry(directory_.get(), entry.name.c_str(), entry.type, status);
@@ -127,17 +135,12 @@ Result<InodeId> DirectorySource::import_inode(VolumeBuilder& builder, int descri
   }
   const Result<ImportedInode> inode = read_local_inode(descriptor, status);
   RAMVOL_RETURN_IF_ERROR(inode);
-  const auto stored_file = stored_files_.extract(status.st_ino);
-  const Result<InodeId> inode_id =
-      stored_file ? builder.update_inode(stored_file.mapped(), *inode).map([&] {
-        return stored_file.mapped();
-      })
-                  : builder.add_inode(*inode);
+  const Result<InodeId> inode_id = builder.add_inode(*inode);
   RAMVOL_RETURN_IF_ERROR(inode_id);
   if (has_other_names) {
     linked_inode_ids_.emplace(status.st_ino, *inode_id);
   }
-  if (S_ISREG(status.st_mode) && !stored_file) {
+  if (S_ISREG(status.st_mode)) {
     const Result<std::vector<Extent>> extents = list_data_extents(descriptor, status);
     RAMVOL_RETURN_IF_ERROR(extents);
     for (const Extent& extent : *extents) {
@@ -149,10 +152,8 @@ Result<InodeId> DirectorySource::import_inode(VolumeBuilder& builder, int descri
 }
 
 std::string DirectorySource::format_current_path() const {
-  constexpr std::size_t kMaxShownLevelCount = 16;
-  const std::size_t first_index = levels_.size() - std::min(levels_.size(), kMaxShownLevelCount);
-  std::string path = first_index > 0 ? "..." : ".";
-  for (const Level& level : std::span(levels_).subspan(first_index)) {
+  std::string path = ".";
+  for (const Level& level : levels_) {
     path += "/" + level.remaining_entries.back().name;
   }
   return path;

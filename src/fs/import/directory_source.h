@@ -16,13 +16,13 @@
 
 namespace ramvol {
 
-// Maps the st_ino of a regular file to an inode of the builder that has its data, and no name.
+// Maps the st_ino of a regular file to an inode of the builder that lacks only its names.
 using StoredFiles = absl::flat_hash_map<ino_t, InodeId>;
 
 class DirectorySource : public TreeSource {
  public:
   // `root_directory` is a descriptor, which must stay open. No other file system may be mounted
-  // below it. The data of `stored_files` is not read.
+  // below it. `stored_files` are not opened.
   explicit DirectorySource(int root_directory, StoredFiles stored_files = {})
       : root_directory_(root_directory), stored_files_(std::move(stored_files)) {}
 
@@ -32,6 +32,7 @@ class DirectorySource : public TreeSource {
   struct Entry {
     std::string name;
     unsigned char type = 0;  // A d_type.
+    ino_t local_id = 0;
   };
 
   // A directory on the path from the root to the current one.

@@ -55,7 +55,7 @@ Result<void> read_local_attributes(int descriptor, ImportedInode& inode) {
     length = is_open ? fgetxattr(descriptor, name.c_str(), value.data(), value.size())
                      : getxattr(path.c_str(), name.c_str(), value.data(), value.size());
     if (length < 0) {
-      return make_system_error(fmt::format("getxattr {:?}", name));
+      return make_system_error("getxattr " + quote_name(name));
     }
     if (name == kAccessAclName) {
       inode.attributes.mode =

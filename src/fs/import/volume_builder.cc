@@ -1,5 +1,7 @@
 #include "fs/import/volume_builder.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/check.h"
 #include "base/error.h"
 #include "base/units.h"
@@ -36,6 +38,13 @@ VolumeBuilder::DataReader make_memory_reader(std::uint64_t offset, const Bytes& 
 }
 
 }  // namespace
+
+// The format {:?} of fmt 9.1 can fail an assertion on a truncated UTF-8 sequence.
+std::string quote_name(std::string_view name) {
+  const std::string_view end = name.substr(name.size() - std::min(name.size(), kMaxNameBytes));
+  return fmt::format("\"{}{}\"", end.size() < name.size() ? "..." : "",
+                     absl::CHexEscape({end.data(), end.size()}));
+}
 
 bool is_stored_attribute_name(std::string_view name) {
   return name.starts_with("user.") || name.starts_with("trusted.") || name == "security.capability";
@@ -85,9 +94,9 @@ Result<void> VolumeBuilder::set_inode(RecordType type, InodeId inode_id,
         !apply_record(RecordType::kSetExtendedAttribute, inode_id,
                       encode_extended_attribute(name, value))) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "the extended attribute {:?} of {} bytes exceeds a limit: {} bytes for a "
+                        "the extended attribute {} of {} bytes exceeds a limit: {} bytes for a "
                         "name, {} for a value, and {} for all of one file",
-                        name.substr(0, kMaxNameBytes), value.size(), kMaxNameBytes,
+                        quote_name(name), value.size(), kMaxNameBytes,
                         format_size(kMaxExtendedAttributeValueBytes),
                         format_size(kMaxExtendedAttributeBytes));
     }
@@ -117,7 +126,8 @@ Result<void> VolumeBuilder::add_entry(InodeId parent_id, std::string_view name, 
   }
   const std::uint64_t cookie = tree_.get_next_cookie(*tree_.get_inode(parent_id).directory);
   if (!apply_record(RecordType::kAddEntry, EntryRecord{parent_id, inode_id, cookie}, name)) {
-    return make_error(ErrorCode::kInvalidArgument, "name={:?} occurs twice in one directory", name);
+    return make_error(ErrorCode::kInvalidArgument, "name={} occurs twice in one directory",
+                      quote_name(name));
   }
   return check_quota();
 }

@@ -54,7 +54,7 @@ struct ImportCost {
   static constexpr std::uint64_t kFixedBytes = 64 * kKiB;
 };
 
-// After an error the builder must be discarded.
+// After an error other than the kInvalidArgument of update_inode(), the builder must be discarded.
 class VolumeBuilder {
  public:
   // Fills its whole argument with the bytes of a file at `offset`.
@@ -114,6 +114,9 @@ class TreeSource {
   // Adds the whole tree to `builder`, and sets the attributes of its root directory. May block.
   virtual Result<void> read_tree(VolumeBuilder& builder) = 0;
 };
+
+// Returns the end of an untrusted name or path, quoted and escaped for an error message.
+std::string quote_name(std::string_view name);
 
 // Returns whether a volume stores the extended attribute `name`.
 bool is_stored_attribute_name(std::string_view name);

@@ -1,0 +1,3 @@
+find_package(LibArchive REQUIRED)
+
+ramvol_add_library(archive ramvol_fs LibArchive::LibArchive)

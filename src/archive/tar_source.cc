@@ -1,0 +1,252 @@
+#include "archive/tar_source.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <sys/sysmacros.h>
+
+#include <memory>
+
+#include "base/error.h"
+
+namespace ramvol {
+namespace {
+
+constexpr std::int64_t kEndMarkerBytes = 1024;
+
+std::string_view get_member_text(const char* text) { return text != nullptr ? text : ""; }
+
+// Returns the names in `path`, without ".".
+Result<std::vector<std::string_view>> split_member_path(std::string_view path) {
+  if (path.empty() || path.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidArgument, "a path is empty or absolute");
+  }
+  std::vector<std::string_view> names;
+  while (!path.empty()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(path.size(), name.size() + 1));
+    if (name == "..") {
+      return make_error(ErrorCode::kInvalidArgument, "a path contains \"..\"");
+    }
+    if (!name.empty() && name != ".") {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Result<ImportedInode> convert_member(archive_entry* member, const Timestamp& import_time) {
+  constexpr dev_t kMaxMajor = (1U << 12U) - 1;
+  constexpr dev_t kMaxMinor = (1U << 20U) - 1;
+  const std::uint64_t uid = archive_entry_uid(member);
+  const std::uint64_t gid = archive_entry_gid(member);
+  const dev_t major_number = archive_entry_rdevmajor(member);
+  const dev_t minor_number = archive_entry_rdevminor(member);
+  if (uid >= UINT32_MAX || gid >= UINT32_MAX || major_number > kMaxMajor ||
+      minor_number > kMaxMinor) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "uid={}, gid={} or device={}:{} is out of Linux's range", uid, gid,
+                      major_number, minor_number);
+  }
+  const Timestamp modification_time{archive_entry_mtime(member), archive_entry_mtime_nsec(member)};
+  ImportedInode inode{
+      {.size = static_cast<std::uint64_t>(archive_entry_size(member)),
+       .access_time = archive_entry_atime_is_set(member) != 0
+                          ? Timestamp{archive_entry_atime(member), archive_entry_atime_nsec(member)}
+                          : modification_time,
+       .modification_time = modification_time,
+       .change_time = archive_entry_ctime_is_set(member) != 0
+                          ? Timestamp{archive_entry_ctime(member), archive_entry_ctime_nsec(member)}
+                          : import_time,
+       .mode = archive_entry_mode(member),
+       .uid = static_cast<std::uint32_t>(uid),
+       .gid = static_cast<std::uint32_t>(gid),
+       .device_number = static_cast<std::uint32_t>(makedev(major_number, minor_number))}};
+  if (S_ISLNK(inode.attributes.mode)) {
+    inode.attributes.mode |= ACCESSPERMS;
+    inode.link_target = get_member_text(archive_entry_symlink(member));
+  }
+  const char* name = nullptr;
+  const void* value = nullptr;
+  archive_entry_xattr_reset(member);
+  for (std::size_t size = 0;
+       archive_entry_xattr_next(member, &name, &value, &size) == ARCHIVE_OK;) {
+    inode.extended_attributes.emplace(name, std::string(static_cast<const char*>(value), size));
+  }
+  return inode;
+}
+
+class TarReader {
+ public:
+  TarReader(const TarSource::InputReader& read_input, const InodeAttributes& default_directory,
+            VolumeBuilder& builder)
+      : read_input_(read_input), default_directory_{default_directory}, builder_(builder) {}
+
+  // Without read_concatenated_archives, a header that was overwritten with zeros would end the
+  // stream early, and without an error.
+  Result<void> read_members() {
+    archive_read_support_format_tar(archive_.get());
+    archive_read_set_format_option(archive_.get(), "tar", "read_concatenated_archives", "1");
+    if (archive_read_open(archive_.get(), this, nullptr, read_block, nullptr) != ARCHIVE_OK) {
+      return make_archive_error("the input is no uncompressed tar stream");
+    }
+    RAMVOL_RETURN_IF_ERROR(builder_.update_inode(kRootInodeId, default_directory_));
+    archive_entry* member = nullptr;
+    for (int status = 0;
+         (status = archive_read_next_header(archive_.get(), &member)) != ARCHIVE_EOF;) {
+      if (status != ARCHIVE_OK && !is_encoding_warning(status)) {
+        return make_archive_error("the tar stream has a truncated or damaged header");
+      }
+      const std::string_view path = get_member_text(archive_entry_pathname(member));
+      if (const Result<void> result = import_member(member, path); !result) {
+        return make_error(result.error().code, "cannot import member={}: {}", quote_name(path),
+                          result.error().message);
+      }
+    }
+    if (archive_filter_bytes(archive_.get(), 0) - archive_read_header_position(archive_.get()) <
+        kEndMarkerBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tar stream is truncated: it has no end marker at offset={}",
+                        archive_read_header_position(archive_.get()));
+    }
+    return {};
+  }
+
+ private:
+  static la_ssize_t read_block(archive* /*archive*/, void* argument, const void** block) {
+    auto& self = *static_cast<TarReader*>(argument);
+    const Result<std::size_t> length = self.read_input_(self.buffer_);
+    *block = self.buffer_.data();
+    if (!length) {
+      self.input_error_ = length.error();
+    }
+    return length ? static_cast<la_ssize_t>(*length) : -1;
+  }
+
+  [[nodiscard]] std::string_view get_archive_message() const {
+    return get_member_text(archive_error_string(archive_.get()));
+  }
+
+  // In the C locale libarchive then keeps the bytes of the name. In a UTF-8 locale it would
+  // normalize them.
+  [[nodiscard]] bool is_encoding_warning(int status) const {
+    return status == ARCHIVE_WARN &&
+           get_archive_message().find("can't be converted from") != std::string_view::npos;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_archive_error(std::string_view problem) const {
+    return input_error_
+               ? tl::unexpected(*input_error_)
+               : make_error(ErrorCode::kInvalidArgument, "{} at offset={}: {}", problem,
+                            archive_filter_bytes(archive_.get(), 0), get_archive_message());
+  }
+
+  // Returns null if `parent` is no directory, or has no such entry.
+  [[nodiscard]] const Inode* find_child(const Inode* parent, std::string_view name) const {
+    const Directory::Entry* entry =
+        parent != nullptr && parent->directory ? parent->directory->find_entry(name) : nullptr;
+    return entry != nullptr ? &builder_.get_tree().get_inode(entry->inode_id) : nullptr;
+  }
+
+  Result<const Inode*> create_directories(std::span<const std::string_view> names) {
+    const Inode* directory = &builder_.get_tree().get_inode(kRootInodeId);
+    for (const std::string_view name : names) {
+      if (find_child(directory, name) == nullptr) {
+        RAMVOL_RETURN_IF_ERROR(
+            builder_.add_inode(default_directory_).and_then([&](InodeId inode_id) {
+              return builder_.add_entry(directory->get_id(), name, inode_id);
+            }));
+      }
+      directory = find_child(directory, name);
+      if (!directory->directory) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "its path leads through {}, which is not a directory", quote_name(name));
+      }
+    }
+    return directory;
+  }
+
+  Result<InodeId> find_link_target(archive_entry* member) {
+    const std::string_view path = archive_entry_hardlink(member);
+    const Result<std::vector<std::string_view>> names = split_member_path(path);
+    RAMVOL_RETURN_IF_ERROR(names);
+    const Inode* inode = &builder_.get_tree().get_inode(kRootInodeId);
+    for (const std::string_view name : *names) {
+      inode = find_child(inode, name);
+    }
+    if (inode == nullptr || inode->directory || archive_entry_size(member) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a hard link must have no data, and its target={} must be an earlier "
+                        "member that is no directory",
+                        quote_name(path));
+    }
+    return inode->get_id();
+  }
+
+  // A sparse map is part of the untrusted input. Pages that two of its blocks share are merged.
+  Result<void> import_data(InodeId inode_id) {
+    const void* block = nullptr;
+    std::size_t length = 0;
+    la_int64_t offset = 0;
+    for (int status = 0; (status = archive_read_data_block(archive_.get(), &block, &length,
+                                                           &offset)) != ARCHIVE_EOF;) {
+      if (status != ARCHIVE_OK) {
+        return make_archive_error("its data is truncated or damaged");
+      }
+      RAMVOL_RETURN_IF_ERROR(builder_.write_data(
+          inode_id, offset, Bytes(static_cast<const std::byte*>(block), length)));
+    }
+    return {};
+  }
+
+  Result<InodeId> create_member_inode(archive_entry* member, const Inode* existing) {
+    const Result<ImportedInode> inode =
+        convert_member(member, default_directory_.attributes.change_time);
+    RAMVOL_RETURN_IF_ERROR(inode);
+    if (existing != nullptr && existing->directory && S_ISDIR(inode->attributes.mode)) {
+      return builder_.update_inode(existing->get_id(), *inode).map([&] {
+        return existing->get_id();
+      });
+    }
+    return builder_.add_inode(*inode);
+  }
+
+  Result<void> import_member(archive_entry* member, std::string_view path) {
+    const Result<std::vector<std::string_view>> names = split_member_path(path);
+    RAMVOL_RETURN_IF_ERROR(names);
+    const Result<const Inode*> parent =
+        create_directories(std::span(*names).first(std::max<std::size_t>(names->size(), 1) - 1));
+    RAMVOL_RETURN_IF_ERROR(parent);
+    const Inode* existing = names->empty() ? *parent : find_child(*parent, names->back());
+    const bool is_link = archive_entry_hardlink(member) != nullptr;
+    const Result<InodeId> inode_id =
+        is_link ? find_link_target(member) : create_member_inode(member, existing);
+    RAMVOL_RETURN_IF_ERROR(inode_id);
+    if (existing != nullptr) {
+      if (existing->get_id() == *inode_id) {
+        return {};
+      }
+      if (existing->directory) {
+        return make_error(ErrorCode::kInvalidArgument, "it would replace a directory");
+      }
+      RAMVOL_RETURN_IF_ERROR(builder_.remove_entry((*parent)->get_id(), names->back()));
+    }
+    RAMVOL_RETURN_IF_ERROR(builder_.add_entry((*parent)->get_id(), names->back(), *inode_id));
+    return !is_link && archive_entry_filetype(member) == AE_IFREG ? import_data(*inode_id)
+                                                                  : Result<void>();
+  }
+
+  const TarSource::InputReader& read_input_;
+  ImportedInode default_directory_;
+  VolumeBuilder& builder_;
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(256 * kKiB);
+  std::optional<Error> input_error_;
+  std::unique_ptr<archive, int (*)(archive*)> archive_{archive_read_new(), archive_read_free};
+};
+
+}  // namespace
+
+Result<void> TarSource::read_tree(VolumeBuilder& builder) {
+  return TarReader(read_input_, default_directory_, builder).read_members();
+}
+
+}  // namespace ramvol

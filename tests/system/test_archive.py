@@ -1,0 +1,169 @@
+"""`volume import`, `volume export`, `cache import` and `cache export`, with GNU tar."""
+
+import fcntl
+import os
+import pty
+import socket
+import struct
+import subprocess
+import termios
+
+import pytest
+
+from harness.files import MIB
+from harness.front_ends import mount_volume
+from harness.programs import assert_error, run_command
+from harness.sample_tree import create_sample_tree, describe_exact_tree
+from harness.waiting import wait_until
+
+EXACT_OPTIONS = ("--xattrs", "--xattrs-include=*", "--numeric-owner")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "512MiB")
+
+
+def create_archive(directory, *options):
+    return run_command("tar", "-c", "--format=posix", *options, "-C", directory, ".").stdout
+
+
+def extract_archive(archive, directory, check=True):
+    directory.mkdir()
+    return run_command(
+        "tar", "-xp", *EXACT_OPTIONS, "-C", directory, input=archive, check=check
+    )
+
+
+def create_random_archive(directory, file_count, file_bytes):
+    directory.mkdir()
+    for index in range(file_count):
+        (directory / str(index)).write_bytes(os.urandom(file_bytes))
+    return create_archive(directory)
+
+
+@pytest.fixture
+def sample(tmp_path):
+    """The description of the sample tree, and its archive."""
+    (tmp_path / "sample").mkdir(mode=0o700)
+    create_sample_tree(tmp_path / "sample")
+    archive = create_archive(tmp_path / "sample", "--sparse", *EXACT_OPTIONS)
+    return describe_exact_tree(tmp_path / "sample"), archive
+
+
+@pytest.mark.parametrize("noun, options", [("volume", ["--seal"]), ("volume", []), ("cache", [])])
+def test_import_and_export_keep_the_tree_exactly(cluster, tmp_path, sample, noun, options):
+    expected_tree, archive = sample
+
+    cluster.run(noun, "import", "tree", "--size", "16MiB", *options, input=archive)
+
+    export = cluster.run(noun, "export", "tree")
+    assert export.stderr == b""
+    extract_archive(export.stdout, tmp_path / "copy")
+    assert describe_exact_tree(tmp_path / "copy") == expected_tree
+    if noun == "cache":
+        result = cluster.run("run", "--cache", "tree:job", "--", "cat", "job/\u00e9", cwd=tmp_path)
+        assert result.stdout.decode() == "\u00e9"
+        return
+    assert cluster.get_volume_info("tree")["sealed"] == bool(options)
+    with mount_volume(cluster, "tree", *(["--read-only"] if options else [])) as mount:
+        assert describe_exact_tree(mount.path) == expected_tree
+
+
+def test_bad_archive_imports_nothing(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "tree", 4, MIB)
+    end_marker_offset = (len(archive.rstrip(b"\0")) + 511) // 512 * 512
+    hostile_archive = create_archive(tmp_path / "tree", "-P", "--transform=s,3,../3,")
+    cluster.run("cache", "import", "key", "--size", "8MiB", input=archive)
+    versions = cluster.run_json("cache", "list")
+
+    for command in (("volume", "import", "name"), ("cache", "import", "key")):
+        for stream, size, error_name, text in (
+            (archive[:3 * MIB], "8MiB", "invalid_argument", "truncated"),
+            (archive[:end_marker_offset], "8MiB", "invalid_argument", "no end marker"),
+            (run_command("gzip", input=archive).stdout, "8MiB", "invalid_argument", "uncompressed"),
+            (hostile_archive, "8MiB", "invalid_argument", '".."'),
+            (archive, "4MiB", "no_space", "exceeds size=4"),
+        ):
+            result = cluster.run(*command, "--size", size, input=stream, check=False)
+            assert text in assert_error(result, error_name)
+
+    names = [version["volume"] for version in versions]
+    assert [version["volume"] for version in cluster.run_json("cache", "list")] == names
+    wait_until(lambda: [volume["name"] for volume in cluster.run_json("volume", "list")] == names,
+               "only the first version remained")
+
+
+def test_existing_name_and_missing_source_are_refused(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "tree", 1, 1)
+    cluster.create_volume("block", kind="block")
+
+    result = cluster.run("volume", "import", "block", "--size", "1MiB", input=archive, check=False)
+    assert_error(result, "already_exists")
+    assert_error(cluster.run("volume", "export", "block", check=False), "invalid_argument")
+    for noun in ("volume", "cache"):
+        result = cluster.run(noun, "export", "missing", check=False)
+        assert_error(result, "not_found")
+        assert result.stdout == b""
+
+
+def test_streams_survive_the_death_of_every_daemon(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "tree", 64, MIB)
+    node_names = [node["name"] for node in cluster.list_nodes()]
+
+    process, log_path = cluster.spawn(
+        "volume", "import", "tree", "--size", "80MiB", "--seal", stdin=subprocess.PIPE
+    )
+    process.stdin.write(archive[:32 * MIB])
+    cluster.kill_daemons(*node_names)
+    process.communicate(archive[32 * MIB:], timeout=60)
+    assert process.returncode == 0, log_path.read_text()
+
+    process, log_path = cluster.spawn("volume", "export", "tree", stdout=subprocess.PIPE)
+    stream = process.stdout.read(8 * MIB)
+    cluster.kill_daemons(*node_names)
+    stream += process.stdout.read()
+    assert process.wait(60) == 0, log_path.read_text()
+    extract_archive(stream, tmp_path / "copy")
+    assert describe_exact_tree(tmp_path / "copy") == describe_exact_tree(tmp_path / "tree")
+
+
+def test_export_of_a_volume_that_is_written_fails_and_so_does_tar(cluster, tmp_path):
+    with mount_volume(cluster, cluster.create_volume("live")) as writer:
+        for name in "ab":
+            (writer.path / name).write_bytes(bytes(4 * MIB))
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(str(writer.path / "socket"))
+        export = cluster.run("volume", "export", "live")
+        assert b"1 socket" in export.stderr
+        extract_archive(export.stdout, tmp_path / "idle")
+
+        process, log_path = cluster.spawn("volume", "export", "live", stdout=subprocess.PIPE)
+        stream = process.stdout.read(1)
+        (writer.path / "b").write_bytes(b"changed")
+        stream += process.stdout.read()
+
+    assert process.wait(30) == 4
+    assert "was written during its export" in log_path.read_text()
+    assert extract_archive(stream, tmp_path / "copy", check=False).returncode != 0
+
+
+def test_terminal_gets_a_progress_bar_and_no_archive(cluster, tmp_path):
+    (tmp_path / "archive").write_bytes(create_random_archive(tmp_path / "tree", 2, MIB))
+    controller, terminal = pty.openpty()
+    fcntl.ioctl(terminal, termios.TIOCSWINSZ, struct.pack("4H", 24, 80, 0, 0))
+
+    def run_on_terminal(*arguments, **streams):
+        command = [cluster.program, "volume", *arguments]
+        process = subprocess.run(command, env=cluster.environment, stderr=terminal, **streams)
+        return process.returncode, os.read(controller, 65536).decode()
+
+    with (tmp_path / "archive").open("rb") as archive:
+        exit_code, text = run_on_terminal("import", "tree", "--size", "4MiB", stdin=archive)
+    assert (exit_code, f"[{'#' * 20}] 3/3 MiB" in text) == (0, True), text
+    exit_code, text = run_on_terminal("export", "tree", stdout=subprocess.DEVNULL)
+    assert (exit_code, f"[{'#' * 20}] 2/2 MiB" in text) == (0, True), text
+    exit_code, text = run_on_terminal("export", "tree", stdout=terminal)
+    assert (exit_code, "stdout is a terminal" in text) == (2, True), text
+    os.close(controller)
+    os.close(terminal)
