@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "net/boot_clock.h"
+#include "os/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -70,10 +71,6 @@ Time MountActivity::get_last_change_time() const {
   return pending_change_ids_.empty() ? last_change_time_ : read_boot_clock();
 }
 
-// kill() accepts the id of any thread.
-bool MountActivity::may_last_writer_exist() const {
-  return last_writer_id_ == 0 ||
-         (last_writer_id_ > 0 && (kill(last_writer_id_, 0) == 0 || errno == EPERM));
-}
+bool MountActivity::may_last_writer_exist() const { return may_thread_exist(last_writer_id_); }
 
 }  // namespace ramvol

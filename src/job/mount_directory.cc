@@ -1,5 +1,6 @@
 #include "job/mount_directory.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <spawn.h>
@@ -27,9 +28,25 @@ std::string get_descriptor_path(const FileDescriptor& descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor.get());
 }
 
-fs::path find_canonical_path(const FileDescriptor& descriptor) {
+// The kernel appends this to the path of a removed directory.
+constexpr std::string_view kDeletedSuffix = " (deleted)";
+
+std::string read_descriptor_link(const FileDescriptor& descriptor) {
   std::error_code error;
   return fs::read_symlink(get_descriptor_path(descriptor), error);
+}
+
+// Returns whether `descriptor` is what a killed StagingMount leaves. Sends no FUSE request.
+bool is_dead_stub(const FileDescriptor& descriptor) {
+  return read_descriptor_link(descriptor).ends_with(kDeletedSuffix) &&
+         absl::StrContains(
+             find_mount_table_line("/proc/self", read_device(descriptor.get(), "")).value_or(""),
+             " - proc ");
+}
+
+fs::path find_canonical_path(const FileDescriptor& descriptor) {
+  const std::string path = read_descriptor_link(descriptor);
+  return is_dead_stub(descriptor) ? path.substr(0, path.size() - kDeletedSuffix.size()) : path;
 }
 
 // Root follows only the system's links, such as /home -> usr/home and /var/run -> /run.
@@ -205,6 +222,9 @@ bool is_dead_mount(const fs::path& directory) {
   struct statfs status{};
   if (statfs(directory.c_str(), &status) != 0) {
     return is_disconnection(errno);
+  }
+  if (status.f_type == PROC_SUPER_MAGIC) {
+    return is_dead_stub(FileDescriptor(open(directory.c_str(), O_PATH | O_CLOEXEC)));
   }
   return status.f_type == FUSE_SUPER_MAGIC && status.f_namelen == 0 && geteuid() == 0 &&
          is_dead_for_owner(directory);

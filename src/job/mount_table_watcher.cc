@@ -113,6 +113,17 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
                      "directory={} was covered by another mount, moved or unmounted while the "
                      "command ran, so later writes did not reach the volume",
                      mount.directory.string());
+    } else if (const MountEntry* inner_mount =
+                   mount.is_staged
+                       ? table.find_inner_mount(mount.mount_id, /*includes_volumes=*/false)
+                       : nullptr) {
+      // A tmpfs has no request that would name the process which unmounts it.
+      table_result_ =
+          make_error(ErrorCode::kSystem,
+                     "another file system was mounted on {} while the command ran, so writes there "
+                     "did not reach directory={}; mount it under `unshare --mount`, or give the "
+                     "output the option no-staging",
+                     inner_mount->directory.string(), mount.directory.string());
     } else if (table.find_inner_mount(mount.mount_id) != nullptr) {
       outer_mount = &mount;
     }

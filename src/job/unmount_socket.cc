@@ -1,5 +1,6 @@
 #include "job/unmount_socket.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -53,13 +54,19 @@ ucred get_peer_credentials(const FileDescriptor& socket) {
   return credentials;
 }
 
-// Returns the options of the ramvol file system with that device number.
-std::optional<std::vector<std::string>> find_mount_options(dev_t device) {
-  const std::optional<std::string> line = find_mount_table_line("/proc/self", device);
-  if (!line || !find_volume_source(*line)) {
-    return std::nullopt;
+// Returns the options of the ramvol file system with that device number. Only root makes a staged
+// directory, whose options name no owner. Its dead stub has the device number of /proc.
+std::optional<std::vector<std::string>> find_mount_options(const std::filesystem::path& directory,
+                                                           dev_t device) {
+  const std::string line = find_mount_table_line("/proc/self", device).value_or("");
+  const bool is_volume = find_volume_source(line).has_value();
+  if (is_volume && absl::StrContains(line, " - fuse")) {
+    return absl::StrSplit(line.substr(line.rfind(' ') + 1), ',');
   }
-  return absl::StrSplit(line->substr(line->rfind(' ') + 1), ',');
+  if (is_volume || (absl::StrContains(line, " - proc ") && is_dead_mount(directory))) {
+    return std::vector<std::string>{"user_id=0"};
+  }
+  return std::nullopt;
 }
 
 bool has_mount_option(const std::vector<std::string>& options, const std::string& option) {
@@ -156,7 +163,7 @@ Result<void> request_unmount(const std::filesystem::path& directory, UnmountActi
   const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
   const Result<dev_t> device = find_mount_device(directory);
   RAMVOL_RETURN_IF_ERROR(device);
-  const std::optional<std::vector<std::string>> options = find_mount_options(*device);
+  const std::optional<std::vector<std::string>> options = find_mount_options(directory, *device);
   if (!options) {
     return make_error(ErrorCode::kInvalidArgument, "directory={} is not a mount of a volume",
                       directory.string());

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -16,7 +17,13 @@ bool is_within_directory(const std::filesystem::path& path,
 }
 
 std::optional<std::string> find_volume_source(const std::string& line) {
-  for (const std::string_view type : {" - fuse.ramvol ", " - fuseblk.ramvol "}) {
+  static const std::string kStagedType =
+      absl::StrCat(" - tmpfs ", std::string(kStagedSourcePrefix));
+  if (absl::StrContains(line, "/ns//deleted ") && absl::StrContains(line, " - proc ")) {
+    return "";
+  }
+  for (const std::string_view type :
+       {" - fuse.ramvol ", " - fuseblk.ramvol ", kStagedType.c_str()}) {
     if (const std::size_t position = line.find(type); position != std::string::npos) {
       const std::size_t start = position + type.size();
       return line.substr(start, line.find(' ', start) - start);
@@ -31,6 +38,7 @@ MountTable::MountTable() {
   for (std::string line; std::getline(file, line);) {
     MountEntry entry{.is_shared = absl::StrContains(line, " shared:")};
     entry.volume_name = find_volume_source(line);
+    entry.is_staged = entry.volume_name && absl::StrContains(line, " - tmpfs ");
     std::istringstream fields(line);
     std::string directory;
     fields >> entry.mount_id >> entry.parent_id >> entry.device >> std::ws;
@@ -85,10 +93,12 @@ bool MountTable::is_hidden(const MountEntry& mount) const {
   });
 }
 
-const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id) const {
+const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id,
+                                               bool includes_volumes) const {
   const MountEntry* mount = find_entry(mount_id);
   const auto inner_mount = std::ranges::find_if(entries_, [&](const MountEntry& entry) {
-    return mount != nullptr && entry.is_writable && entry.device != mount->device &&
+    return mount != nullptr && entry.is_writable && (includes_volumes || !entry.volume_name) &&
+           entry.device != mount->device &&
            is_within_directory(entry.directory, mount->directory) && !is_covered(entry.mount_id);
   });
   return inner_mount == entries_.end() ? nullptr : &*inner_mount;

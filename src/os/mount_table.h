@@ -9,7 +9,11 @@
 
 namespace ramvol {
 
-// Returns the source in a `line` of mountinfo, if that is the mount of a volume.
+// The source of the tmpfs of a staged directory is this, followed by that of a FUSE mount.
+inline constexpr std::string_view kStagedSourcePrefix = "ramvol:";
+
+// Returns the source in a `line` of mountinfo, if that is the mount of a volume. It is empty for
+// the dead stub that a staged directory leaves when its process is killed.
 std::optional<std::string> find_volume_source(const std::string& line);
 
 bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
@@ -23,6 +27,7 @@ struct MountEntry {
   std::optional<std::string> volume_name;  // Only of a volume. Includes the id of a job.
   bool is_shared = false;                  // A mount inside it propagates to its peers.
   bool is_writable = false;
+  bool is_staged = false;  // The tmpfs of a staged directory.
 
   bool operator==(const MountEntry&) const = default;
 };
@@ -39,7 +44,8 @@ class MountTable {
   // files. It may have been covered, unmounted or moved, or an ancestor renamed.
   [[nodiscard]] bool is_hidden(const MountEntry& mount) const;
   // Returns a writable mount of another file system inside the directory of that one, or null.
-  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id) const;
+  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id,
+                                                   bool includes_volumes = true) const;
 
  private:
   [[nodiscard]] const MountEntry* find_entry(std::uint64_t mount_id) const;

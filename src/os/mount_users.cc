@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cctype>
+#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -76,6 +77,33 @@ std::string format_device(dev_t device) {
 std::optional<std::string> find_mount_table_line(const std::filesystem::path& process_directory,
                                                  dev_t device) {
   return find_line(process_directory / "mountinfo", 2, format_device(device));
+}
+
+// The mode of a link in fd or map_files shows how its file was opened, whatever the protection of
+// the mapping is now.
+bool has_writable_file(const std::filesystem::path& process_directory, dev_t device) {
+  const auto is_writable_file = [device](const std::filesystem::path& link) {
+    struct stat link_status{};
+    if (lstat(link.c_str(), &link_status) != 0 || (link_status.st_mode & S_IWUSR) == 0) {
+      return false;
+    }
+    const std::optional<struct statx> status = read_cached_status(AT_FDCWD, link.c_str());
+    return status && S_ISREG(status->stx_mode) &&
+           makedev(status->stx_dev_major, status->stx_dev_minor) == device;
+  };
+  return has_matching_entry(process_directory / "fd", is_writable_file) ||
+         has_matching_entry(process_directory / "map_files", is_writable_file);
+}
+
+bool has_any_process_writable_file(dev_t device) {
+  return has_matching_entry("/proc", [device](const std::filesystem::path& path) {
+    return std::isdigit(path.filename().native().front()) != 0 && has_writable_file(path, device);
+  });
+}
+
+// kill() accepts the id of any thread.
+bool may_thread_exist(pid_t thread_id) {
+  return thread_id == 0 || (thread_id > 0 && (kill(thread_id, 0) == 0 || errno == EPERM));
 }
 
 bool is_proc_of_own_namespace() {

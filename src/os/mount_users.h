@@ -26,6 +26,14 @@ std::optional<std::string> find_mount_table_line(const std::filesystem::path& pr
 // working directory, a descriptor or a mapping on it.
 bool is_used_by_another_process(dev_t device);
 
+// Return whether that process, or any that /proc shows, has a file on the file system open for
+// writing, or a mapping of such a file.
+bool has_writable_file(const std::filesystem::path& process_directory, dev_t device);
+bool has_any_process_writable_file(dev_t device);
+
+// Returns whether that thread exists. 0 stands for one outside this PID namespace, and -1 for none.
+bool may_thread_exist(pid_t thread_id);
+
 // Requests name threads by their ids in the pid namespace of this process. Returns whether /proc
 // uses the same ids.
 bool is_proc_of_own_namespace();

@@ -10,11 +10,12 @@ import time
 import psutil
 import pytest
 
-from harness.files import requires_root
+from harness.files import CAN_STAGE, requires_root
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes, pause_processes
 from harness.waiting import wait_until
 
+SEALED_KINDS = ("seal", "cache", *(["staged"] if CAN_STAGE else []))
 SLOW_WRITER = "echo first; sleep 3 && echo second"
 COMPLETE_CONTENTS = b"first\nsecond\n"
 # Closes its descriptor before the first store.
@@ -42,8 +43,11 @@ class Job:
         self.local_directory.mkdir(mode=0o777)
         self.directory = self.local_directory / "output"
         self.source_option = "--cache" if kind == "cache" else "--volume"
+        mount_option, size = (
+            ("--output", "256MiB") if kind == "staged" else (self.source_option, "4MiB")
+        )
         self.process, self.log_path = cluster.spawn(
-            "run", "--size", "4MiB", self.source_option, f"{name}:{self.directory}", *options,
+            "run", "--size", size, mount_option, f"{name}:{self.directory}", *options,
             *(["--seal"] if kind == "seal" else []), "--", "sh", "-c", script, self.directory,
             stdin=subprocess.PIPE, cwd=self.local_directory,
         )
@@ -61,6 +65,8 @@ class Job:
     def is_final(self):
         if self.kind == "cache":
             return self.name in [cache["key"] for cache in self.cluster.run_json("cache", "list")]
+        if self.kind == "staged":
+            return bool(self.cluster.run_json("volume", "list", self.name))
         return self.cluster.get_volume_info(self.name)["sealed"]
 
     def assert_complete(self, expected_contents=COMPLETE_CONTENTS):
@@ -79,10 +85,10 @@ class Job:
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(3, "256MiB")
+    return start_cluster(3, "3GiB")
 
 
-def start_jobs(cluster, script, *options, kinds=("seal", "cache", "volume"), prefix=""):
+def start_jobs(cluster, script, *options, kinds=(*SEALED_KINDS, "volume"), prefix=""):
     return [Job(cluster, kind, script, *options, name=prefix + kind) for kind in kinds]
 
 
@@ -187,12 +193,29 @@ signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
 def test_full_volume_after_the_command_prevents_seal_and_publication(cluster):
-    script = "exec 3> $0/file; (sleep 1; dd if=/dev/zero bs=1M count=8 >&3; true) &"
+    script = "exec 3> $0/file; (sleep 1; dd if=/dev/zero bs=1M count=300 >&3; true) &"
     for job in start_jobs(cluster, script):
         job.assert_incomplete("ENOSPC")
 
 
-@pytest.mark.parametrize("kind", ["seal", "cache"])
+def test_handler_that_saves_its_state_at_once_is_no_interrupted_writer(cluster):
+    script = f"""{sys.executable} -c '
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+if os.fork() == 0:
+    signal.sigwait([signal.SIGTERM])
+    os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY), b"state")
+    sys.exit()
+for _ in range(40):  # These get their signals later, which delays the answer of the supervisor.
+    if os.fork() == 0:
+        signal.sigwait([signal.SIGTERM])
+        break
+' $0/file"""
+    for job in start_jobs(cluster, script):
+        job.assert_complete(b"state")
+
+
+@pytest.mark.parametrize("kind", SEALED_KINDS)
 def test_job_waits_for_a_writer_outside_it(cluster, kind):
     job = Job(cluster, kind, "echo $$; cat")
     job.wait_for_message("\n")

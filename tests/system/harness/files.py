@@ -11,6 +11,7 @@ import stat
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import psutil
 import pytest
 
 MIB = 1 << 20
@@ -29,6 +30,12 @@ requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches between u
 
 def get_kernel_version() -> tuple[int, ...]:
     return tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+
+
+# Whether an output of 256 MiB is a staged directory.
+CAN_STAGE = (os.geteuid() == 0 and get_kernel_version() >= (6, 6)
+             and psutil.virtual_memory().available >= 1200 * MIB)
+requires_staging = pytest.mark.skipif(not CAN_STAGE, reason="needs root, Linux 6.6 and 1.2 GiB")
 
 
 def supports_shared_mappings() -> bool:

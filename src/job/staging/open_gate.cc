@@ -1,0 +1,50 @@
+#include "job/staging/open_gate.h"
+
+#include <fcntl.h>
+#include <sys/fanotify.h>
+
+#include <array>
+
+#include "base/error.h"
+#include "net/boot_clock.h"
+
+namespace ramvol {
+
+Result<std::unique_ptr<OpenGate>> OpenGate::create(EventLoop& loop, int root) {
+  FileDescriptor group(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK,
+                                     O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!group.is_valid() || fanotify_mark(group.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM,
+                                         FAN_OPEN_PERM, root, ".") != 0) {
+    return make_system_error("watch the opens of a tmpfs with fanotify");
+  }
+  auto self = std::make_unique<OpenGate>(loop);
+  RAMVOL_RETURN_IF_ERROR(
+      loop.watch_descriptor(group.get(), [gate = self.get()] { gate->allow_opens(); }));
+  self->group_ = std::move(group);
+  return self;
+}
+
+void OpenGate::allow_opens() {
+  std::array<fanotify_event_metadata, 16> events{};
+  const ssize_t length = read(group_.get(), events.data(), sizeof(events));
+  for (const fanotify_event_metadata& event :
+       std::span(events).first(std::max<ssize_t>(length, 0) / sizeof(events[0]))) {
+    const FileDescriptor file(event.fd);
+    const fanotify_response response{event.fd, FAN_ALLOW};
+    std::ignore = write(group_.get(), &response, sizeof(response));
+    if (event.pid != getpid()) {
+      last_open_time_ = read_boot_clock();
+    }
+  }
+}
+
+bool OpenGate::has_recent_open() const { return read_boot_clock() - last_open_time_ < 10ms; }
+
+FileDescriptor OpenGate::take_descriptor() {
+  if (group_.is_valid()) {
+    loop_.unwatch_descriptor(group_.get());
+  }
+  return std::move(group_);
+}
+
+}  // namespace ramvol

@@ -1,0 +1,31 @@
+// Makes each open() of a file on one file system wait for the event loop, as on a FUSE mount. So no
+// file is opened between a check for writable files and the signal that depends on it.
+#pragma once
+
+#include "base/file_descriptor.h"
+#include "net/event_loop.h"
+
+namespace ramvol {
+
+class OpenGate {
+ public:
+  // `root` is a descriptor in the file system. Needs CAP_SYS_ADMIN.
+  static Result<std::unique_ptr<OpenGate>> create(EventLoop& loop, int root);
+
+  explicit OpenGate(EventLoop& loop) : loop_(loop) {}
+  ~OpenGate() { take_descriptor(); }
+
+  // Returns whether an open() was allowed so recently that /proc may not show its file yet.
+  [[nodiscard]] bool has_recent_open() const;
+  // Its close allows all opens, and then waits for a grace period of the kernel.
+  FileDescriptor take_descriptor();
+
+ private:
+  void allow_opens();
+
+  EventLoop& loop_;
+  FileDescriptor group_;
+  Time last_open_time_;  // Of another process.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,70 @@
+// A JobDirectory that is a local tmpfs, and is imported into its empty private volume at the end.
+// docs/design/staged-directories.md has the rules.
+#pragma once
+
+#include "fs/import/importer.h"
+#include "job/job_directory.h"
+#include "job/staging/open_gate.h"
+#include "job/staging/staged_source.h"
+#include "job/staging/staging_mount.h"
+
+namespace ramvol {
+
+class StagedDirectory : public JobDirectory, private Poller {
+ public:
+  // Fails if this process or its kernel cannot provide one. Does not touch the directory.
+  static Result<std::unique_ptr<StagedDirectory>> create(const JobDirectoryContext& context);
+
+  StagedDirectory(JobDirectoryContext context, std::unique_ptr<StagingMount> mount,
+                  ChangeMonitor monitor);
+  ~StagedDirectory() override;
+
+  Result<void> prepare() override;
+  Result<CloneSummary> finish() override;
+  Result<void> discard() override;
+
+  [[nodiscard]] DirectoryActivity get_activity() const override;
+  [[nodiscard]] std::optional<Error> get_last_error() const override { return volume_error_; }
+  [[nodiscard]] dev_t get_device() const override { return mount_->get_device(); }
+  [[nodiscard]] bool is_connected() const override { return !has_ended_; }
+  [[nodiscard]] bool is_unmounted() const override { return is_unmounted_; }
+  [[nodiscard]] bool is_detached() const override;
+
+ private:
+  Time poll() override;
+  // Updates activity_, with `change_time` for any change since the last call.
+  void read_changes(Time change_time) const;
+  void update_limits();
+  void check_volume();
+  [[nodiscard]] bool find_writable_file() const;
+  [[nodiscard]] Result<void> check_cancellation() const;
+  // Fails if a process still writes after a timeout.
+  Result<void> freeze_tree();
+  Result<void> wait_for_import();
+  void remove_gate();
+  void end_directory();
+
+  JobDirectoryContext context_;
+  EventLoop& loop_ = context_.mount.loop;
+  bool is_job_ = !context_.mount.options.may_be_unmounted;  // Otherwise of `ramvol mount`.
+  std::uint64_t volume_size_bytes_ = context_.mount.volume->get_info().size_bytes;
+  std::unique_ptr<StagingMount> mount_;
+  FileDescriptor mount_table_;  // Reports POLLPRI once after each change.
+  FileDescriptor root_directory_;
+  std::unique_ptr<StagedSource> source_;
+  std::optional<Importer> importer_;
+  std::optional<Error> volume_error_;
+  Time poll_time_;
+  bool is_unmounted_ = false;
+  bool has_ended_ = false;
+  // get_activity() brings these up to date.
+  mutable ChangeMonitor monitor_;
+  mutable DirectoryActivity activity_;
+  mutable pid_t last_writer_id_ = -1;
+  mutable bool is_watching_writes_ = false;
+  mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit until the freeze.
+  mutable bool is_activity_current_ = false;     // The loop has not run since it was read.
+  std::vector<Result<std::jthread>> closing_threads_;
+};
+
+}  // namespace ramvol

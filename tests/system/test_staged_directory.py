@@ -1,0 +1,339 @@
+"""An output of root is a local tmpfs, which is imported when the job has succeeded."""
+
+import errno
+import json
+import os
+import signal
+import struct
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness import sample_tree
+from harness.files import MIB, assert_errno, requires_staging
+from harness.front_ends import is_mounted, mount_volume
+from harness.processes import kill_processes, list_process_tree, pause_processes
+from harness.programs import RAMVOL, assert_error, run_command
+from harness.waiting import wait_until
+
+pytestmark = requires_staging
+SIZE_BYTES = 256 * MIB
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "768MiB")
+
+
+@pytest.fixture
+def directory(cluster):
+    path = cluster.make_path("output")
+    yield path
+    while is_mounted(path):
+        run_command("umount", "--lazy", path)
+
+
+def get_file_system_type(directory):
+    return run_command("stat", "--file-system", "--format=%T", directory).stdout.decode().strip()
+
+
+def run_job(cluster, directory, *command, options="", name="out", **run_options):
+    output = f"{name}:{directory}:size={SIZE_BYTES}{options}"
+    return cluster.run("run", "--output", output, "--", *command, **run_options)
+
+
+class WaitingJob:
+    """Its command succeeds at the end of its input. The test writes its directory."""
+
+    def __init__(self, cluster, directory):
+        self.process, self.log_path = cluster.spawn(
+            "run", "--output", f"out:{directory}:size={SIZE_BYTES}", "--", "sh", "-c",
+            "echo ready; cat", stdin=subprocess.PIPE,
+        )
+        wait_until(lambda: "ready" in self.log_path.read_text(), "the command had started")
+        assert get_file_system_type(directory) == "tmpfs"
+
+    def finish_command(self):
+        self.process.stdin.close()
+        return self.process.wait(60), self.log_path.read_text()
+
+
+def run_step(script, *arguments):
+    """The writer of a step has exited, so the job does not wait for it."""
+    return run_command(sys.executable, "-c", script, *arguments).stdout
+
+
+def get_stored_bytes(cluster):
+    return sum(volume["used_bytes"] for volume in cluster.run_json("volume", "list"))
+
+
+def assert_unpublished(cluster):
+    assert_error(cluster.run("volume", "info", "out", check=False), "not_found")
+
+
+def test_only_a_large_output_is_staged_and_an_option_prevents_it(cluster, directory):
+    command = ("stat", "--file-system", "--format=%T", directory)
+
+    assert run_job(cluster, directory, *command).stdout == b"tmpfs\n"
+    assert b"fuse" in run_job(cluster, directory, *command, options=",no-staging", name="a").stdout
+    for arguments in (("--output", f"b:{directory}:size=255MiB"),
+                      ("--cache", f"c:{directory}:size=256MiB")):
+        assert b"fuse" in cluster.run("run", *arguments, "--", *command).stdout
+    assert not is_mounted(directory)
+
+
+@pytest.mark.parametrize("delay", [0, 1], ids=["imported-at-the-end", "uploaded-early"])
+def test_published_tree_is_exactly_the_directory(cluster, directory, delay):
+    script = f"{sys.executable} {sample_tree.__file__} create {directory}; sleep {delay}"
+    result = run_job(cluster, directory, "sh", "-ec", script)
+
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert sample_tree.describe_exact_tree(reader.path) == json.loads(result.stdout)
+
+
+DEEP_TREE_SCRIPT = """
+import os, socket, sys
+os.chdir(sys.argv[1])
+for _ in range(3000):
+    if sys.argv[2] == "create":
+        os.mkdir("n" * 255, 0)
+    os.chdir("n" * 255)
+if sys.argv[2] == "create":
+    socket.socket(socket.AF_UNIX).bind("socket")
+print(os.listdir(), oct(os.stat(".").st_mode), oct(os.stat("socket").st_mode))
+"""
+
+
+def test_tree_may_be_deeper_than_any_path_and_descriptor_limit(cluster, directory):
+    cluster.command_prefix = ["prlimit", "--nofile=256"]
+    command = (sys.executable, "-c", DEEP_TREE_SCRIPT, directory, "create")
+    result = run_job(cluster, directory, *command)
+
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert run_step(DEEP_TREE_SCRIPT, reader.path, "read") == result.stdout
+
+
+def test_acl_is_dropped_without_widening_the_group(cluster, directory):
+    entries = ((0x01, 6, 0), (0x02, 7, 2001), (0x04, 4, 0), (0x10, 7, 0), (0x20, 0, 0))
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+    script = (f"import os; open('{directory}/file', 'w').close();"
+              f"os.setxattr('{directory}/file', 'system.posix_acl_access', {acl!r})")
+    run_job(cluster, directory, sys.executable, "-c", script)
+
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert (reader.path / "file").stat().st_mode & 0o777 == 0o640
+
+
+def test_file_beyond_a_limit_of_volumes_fails_the_job_and_is_named(cluster, directory):
+    result = run_job(cluster, directory, "truncate", "--size=9T", directory / "huge", check=False)
+
+    assert "./huge" in assert_error(result, "invalid_argument")
+    assert_unpublished(cluster)
+
+
+# The mapping stays open until the test has seen the upload. Its store changes no time.
+SILENT_STORE_SCRIPT = """
+import mmap, os, sys
+with open(sys.argv[1] + "/file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+    times = os.stat(file.fileno())
+    assert mapping[-1] == 0
+    mapping[-1] = 1
+    os.utime(file.fileno(), ns=(times.st_atime_ns, times.st_mtime_ns))
+"""
+# Fills the queue of fanotify, so that the events of later changes are dropped.
+EVENT_FLOOD_SCRIPT = """
+import os, sys
+for index in range(20_000):
+    os.close(os.open(f"{sys.argv[1]}/temporary-{index}", os.O_CREAT | os.O_WRONLY))
+    os.unlink(f"{sys.argv[1]}/temporary-{index}")
+"""
+
+
+def test_early_upload_is_replaced_after_changes_without_an_event(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    script = "head -c 8M /dev/zero > file; head -c 130M /dev/zero > removed"
+    run_command("sh", "-ec", script, cwd=directory)
+    wait_until(lambda: get_stored_bytes(cluster) >= 137 * MIB, "the files were uploaded")
+
+    with pause_processes([job.process]):
+        run_step(EVENT_FLOOD_SCRIPT, directory)
+        run_step(SILENT_STORE_SCRIPT, directory)
+        run_command("sh", "-ec", "rm removed; head -c 130M /dev/zero > added", cwd=directory)
+
+    assert job.finish_command()[0] == 0, job.log_path.read_text()
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert sorted(os.listdir(reader.path)) == ["added", "file"]
+        assert (reader.path / "file").read_bytes() == bytes(8 * MIB - 1) + b"\1"
+
+
+# Repeats each step until ENOSPC has lasted for several updates of the limits.
+FILLING_SCRIPT = """
+import errno, os, sys, time
+os.chdir(sys.argv[1])
+sparse_file = os.open("sparse", os.O_CREAT | os.O_WRONLY)
+def add_attributes(index):
+    name = f"{index:0255}"
+    os.mknod(name)
+    os.setxattr(name, "user.a", bytes(16384))
+steps = {
+    "data": lambda index: os.pwrite(sparse_file, bytes(1 << 20), index << 20),
+    "holes": lambda index: os.pwrite(sparse_file, b"x", index << 13),
+    "attributes": add_attributes,
+}
+count = failure_count = 0
+for index in range(1 << 30):
+    try:
+        steps[sys.argv[2]](index)
+        count, failure_count = count + 1, 0
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        failure_count += 1
+        if failure_count == 20:
+            break
+        time.sleep(0.02)
+print(count)
+"""
+
+
+@pytest.mark.parametrize("step, min_count", [
+    ("data", 220), ("holes", 55_000), ("attributes", 1800)
+])
+def test_enospc_comes_from_the_call_and_not_from_the_import(cluster, directory, step, min_count):
+    result = run_job(cluster, directory, sys.executable, "-c", FILLING_SCRIPT, directory, step)
+
+    assert int(result.stdout) >= min_count
+    assert cluster.get_volume_info("out")["sealed"]
+
+
+def test_limit_on_inodes_follows_their_use(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    first_limit = os.statvfs(directory).f_files
+    run_command("sh", "-ec", "seq 10000 | xargs touch", cwd=directory)
+
+    wait_until(lambda: os.statvfs(directory).f_files > first_limit + 5000, "the limit had grown")
+    assert job.finish_command()[0] == 0
+
+
+def test_killed_run_leaves_no_writable_directory_and_its_retry_starts_empty(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    (directory / "file").write_bytes(b"first attempt")
+    processes = list_process_tree(job.process)
+
+    with pause_processes(processes, may_exit=True):  # No helper can clean up.
+        kill_processes(processes)
+
+    wait_until(lambda: get_file_system_type(directory) != "tmpfs", "the tmpfs was detached")
+    for create in (lambda path: path.write_bytes(b"lost"), lambda path: path.mkdir()):
+        with assert_errno(errno.ENOENT, errno.EROFS):
+            create(directory / "file")
+    assert_unpublished(cluster)
+    assert run_job(cluster, directory, "ls", "-A", directory).stdout == b""
+    assert not is_mounted(directory)
+    assert os.listdir(directory) == []
+
+
+def test_bind_mount_takes_no_write_after_the_job(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    script = f"mount --bind {directory} /mnt; echo; cat; touch /mnt/late"
+    holder = subprocess.Popen(
+        ["unshare", "--mount", "sh", "-ec", script],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+    )
+    holder.stdout.readline()
+
+    assert job.finish_command()[0] == 0
+    assert b"Read-only file system" in holder.communicate(timeout=30)[1]
+
+
+def test_other_mounts_are_refused_on_and_inside_it(cluster, directory):
+    job = WaitingJob(cluster, directory)
+
+    for path in (directory, directory / "inner", directory.parent):
+        mount = f"other:{path}:size=1MiB"
+        assert_error(cluster.run("run", "--volume", mount, "--", "true", check=False), "busy")
+    assert job.finish_command()[0] == 0
+
+
+@pytest.mark.parametrize("script, expected_text", [
+    ('umount "$0"', "unmounted"),
+    ('mount -t tmpfs none "$0"', "covered"),
+    ('mkdir "$0/inner"; mount -t tmpfs none "$0/inner"', "another file system"),
+])
+def test_job_fails_if_its_writes_may_have_gone_elsewhere(cluster, directory, script, expected_text):
+    result = run_job(cluster, directory, "sh", "-ec", script, directory, check=False)
+
+    assert (result.returncode, expected_text in result.stderr.decode()) == (1, True), result.stderr
+    assert_unpublished(cluster)
+
+
+def test_foreign_inner_mount_fails_the_job_also_after_it_has_left(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    run_command("mount", "--mkdir", "-t", "tmpfs", "none", directory / "inner")
+    time.sleep(0.5)  # Nothing shows when the job has read the mount table.
+    run_command("umount", directory / "inner")
+
+    exit_code, log = job.finish_command()
+    assert (exit_code, "no-staging" in log) == (1, True), log
+
+
+def test_command_may_mount_a_volume_or_privately_inside_it(cluster, directory):
+    inner_run = f"{RAMVOL} run --config {cluster.config_path} --output inner:$0/in:size=256MiB --"
+    script = f"""{inner_run} touch $0/in/file
+        unshare --mount sh -ec 'mount -t tmpfs none $0/in; touch $0/in/other' $0"""
+    run_job(cluster, directory, "sh", "-ec", script, directory)
+
+    for name, expected_names in (("out", ["in"]), ("inner", ["file"])):
+        with mount_volume(cluster, name, "--read-only") as reader:
+            assert [path.name for path in reader.path.rglob("*")] == expected_names
+
+
+def test_cancellation_ends_the_import(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
+        run_command("sh", "-ec", "head -c 64M /dev/zero > file", cwd=directory)
+        job.process.stdin.close()
+        wait_until(lambda: os.statvfs(directory).f_flag & os.ST_RDONLY, "the tree was frozen")
+        job.process.send_signal(signal.SIGTERM)
+
+    assert job.process.wait(60) == 1
+    assert "cancelled" in job.log_path.read_text()
+    assert_unpublished(cluster)
+
+
+def test_import_survives_the_death_of_every_daemon(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    node_names = [node["name"] for node in cluster.list_nodes()]
+    daemons = [cluster.get_daemon(name) for name in node_names]
+    with pause_processes(daemons, may_exit=True):
+        run_command("sh", "-ec", "head -c 64M /dev/urandom > file", cwd=directory)
+        expected_tree = sample_tree.describe_exact_tree(directory)
+        job.process.stdin.close()
+        wait_until(lambda: os.statvfs(directory).f_flag & os.ST_RDONLY, "the tree was frozen")
+        kill_processes(daemons)
+
+    assert job.process.wait(60) == 0, job.log_path.read_text()
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert sample_tree.describe_exact_tree(reader.path) == expected_tree
+
+
+def test_steps_publish_only_without_a_writer_and_clean_up_after_a_kill(cluster, directory):
+    directory.mkdir()
+    mount_command = ("mount", "--output", "out", directory, "--size", SIZE_BYTES)
+    process, _ = cluster.spawn(*mount_command)
+    wait_until(lambda: get_file_system_type(directory) == "tmpfs", "the directory was mounted")
+    kill_processes([process])
+    wait_until(lambda: get_file_system_type(directory) != "tmpfs", "the tmpfs was detached")
+    assert_error(cluster.run("unmount", directory, "--publish", check=False), "unknown_outcome")
+    assert not is_mounted(directory)
+
+    cluster.run(*mount_command, "--detach")
+    with (directory / "file").open("wb", buffering=0) as file:
+        assert_error(cluster.run("unmount", directory, "--publish", check=False), "busy")
+        file.write(b"data")
+    cluster.run("unmount", directory, "--publish")
+
+    assert not is_mounted(directory)
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert (reader.path / "file").read_bytes() == b"data"
