@@ -26,7 +26,9 @@ ChannelMessage encode_start_message(const StartParameters& parameters) {
            {"upgrade_id", fmt::to_string(node.last_upgrade.upgrade_id)},
            {"upgrade_failure", node.last_upgrade.failure},
            {"secret", absl::BytesToHexString(std::string(to_string_view(parameters.secret)))},
-           {"tls_policy", parameters.tls_policy}}};
+           {"tls_policy", parameters.tls_policy},
+           {"node_cache_bytes",
+            parameters.node_cache_bytes ? std::to_string(*parameters.node_cache_bytes) : ""}}};
 }
 
 Result<StartParameters> decode_start_message(const ChannelMessage& message) {
@@ -42,6 +44,9 @@ Result<StartParameters> decode_start_message(const ChannelMessage& message) {
                .last_upgrade = {message.get_number("upgrade_id"),
                                 message.get_text("upgrade_failure")}},
       .tls_policy = message.get_text("tls_policy")};
+  if (!message.get_text("node_cache_bytes").empty()) {
+    parameters.node_cache_bytes = message.get_number("node_cache_bytes");
+  }
 
   const std::string secret = absl::HexStringToBytes(message.get_text("secret"));
   if (secret.size() != parameters.secret.size()) {

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/node_info.h"
@@ -47,6 +48,7 @@ struct StartParameters {
   NodeInfo node;
   Key secret{};
   std::string tls_policy;
+  std::optional<std::uint64_t> node_cache_bytes;  // Empty: the daemon's default.
 };
 
 ChannelMessage encode_start_message(const StartParameters& parameters);

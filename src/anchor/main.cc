@@ -73,7 +73,8 @@ Result<void> run_anchor(const AnchorOptions& options) {
                                   .incarnation = resources->incarnation,
                                   .anchor_pid = static_cast<std::uint32_t>(getpid())},
                          .secret = *secret,
-                         .tls_policy = options.tls_policy},
+                         .tls_policy = options.tls_policy,
+                         .node_cache_bytes = options.node_cache_bytes},
                         *binary);
   return supervisor.run([&] { report_ready(*resources); });
 }

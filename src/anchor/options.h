@@ -25,6 +25,7 @@ struct AnchorOptions {
   std::vector<Address> seed_addresses;  // Of those.
   std::uint64_t segment_bytes = 0;      // A multiple of the huge page size.
   bool allows_overcommit = false;       // The segment may exceed the memory limit.
+  std::optional<std::uint64_t> node_cache_bytes;
   std::filesystem::path secret_file;
   std::string tls_policy = "between-hosts";
   std::filesystem::path daemon_path;

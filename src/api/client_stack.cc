@@ -93,6 +93,7 @@ Result<void> ClientStack::create_clients(DataClientOptions options) {
   if (options.holder_name.empty()) {
     options.holder_name = get_default_holder_name();
   }
+  options.local_node_addresses = local_node_addresses_;
   options.read_cache_bytes = config_.read_cache_bytes;
   data_client_ = std::make_unique<DataClient>(*loop_, *root_client_, std::move(options));
   return {};

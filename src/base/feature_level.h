@@ -32,6 +32,8 @@ inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
 inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
 // Member::kRetained.
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
+// The node cache of sealed data, and the directory of the nodes.
+inline constexpr std::uint32_t kNodeCacheFeatureLevel = 3;
 inline constexpr std::uint32_t kMaxFeatureLevel = 3;
 
 }  // namespace ramvol

@@ -32,6 +32,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] ReplicaId find_only_local_voter() {
     return reads_.get_selector().get_only_local_id();
   }
+  [[nodiscard]] bool has_local_voter() { return reads_.get_selector().has_local_voter(); }
 
   // From now on, every voter serves reads, not only the target.
   void spread_reads() { reads_.spread_reads(); }

@@ -105,10 +105,13 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
                                                         const Result<Reply>& reply) {
     callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
-      const Grant grant{is_writer ? ok.response.writer_term : WriterTerm{},
-                        call.request.attachment_id, *call.first_send_time,
-                        ok.response.has_flag(ClientResponse::kHasReaders),
-                        ok.response.feature_level};
+      const Grant grant{
+          is_writer ? ok.response.writer_term : WriterTerm{},
+          call.request.attachment_id,
+          *call.first_send_time,
+          ok.response.has_flag(ClientResponse::kHasReaders),
+          ok.response.feature_level,
+          ok.response.has_flag(ClientResponse::kIsSealed) ? ok.response.log_index : 0};
       auto session = std::make_shared<Session>(dispatcher, channel, grant, layers);
       session->start_renewal();
       return std::shared_ptr<VolumeIo>(std::move(session));

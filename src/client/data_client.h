@@ -23,6 +23,8 @@ struct DataClientOptions {
   std::string holder_name;  // Shown to other writers in a kBusy error. At most 63 bytes are kept.
   Duration operation_timeout = 8s;
   std::uint64_t read_cache_bytes = kDefaultReadCacheBytes;  // See ReadCache.
+  // The nodes of this machine. The first that answers serves sealed data from its node cache.
+  std::vector<Address> local_node_addresses;
   FlowTuning flow_tuning{.min_budget_bytes = 1 * kKiB};
   // Only for tests of the daemon's fencing: makes the client send writes after its own deadline.
   bool skips_deadline_check = false;

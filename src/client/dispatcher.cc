@@ -21,6 +21,7 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
 // The closures own channels, whose destructors call back into this object.
 Dispatcher::~Dispatcher() {
   runtime_.remove_poller(*this);
+  node_cache_.reset();
   for (const std::uint64_t channel_id : std::exchange(busy_channel_ids_, {})) {
     if (Channel* channel = find_channel(channel_id); channel != nullptr) {
       channel->drop_calls();

@@ -9,6 +9,7 @@
 
 #include "base/timer_queue.h"
 #include "client/data_client.h"
+#include "client/node_cache_client.h"
 #include "client/read_cache.h"
 #include "link/link_table.h"
 #include "wire/client_messages.h"
@@ -29,6 +30,7 @@ class Dispatcher final : private Poller, private LinkListener {
   LinkTable& get_links() { return links_; }
   FlowController& get_flow() { return flow_; }
   ReadCache& get_read_cache() { return read_cache_; }
+  NodeCacheClient& get_node_cache() { return *node_cache_; }
 
   // Timeouts use this time, so that a client that was paused reads its sockets before it times out.
   [[nodiscard]] Duration get_running_time() const { return running_clock_.get_elapsed(); }
@@ -78,6 +80,7 @@ class Dispatcher final : private Poller, private LinkListener {
 
   std::vector<std::function<void()>> tasks_;
   TimerSet timers_{runtime_};
+  std::unique_ptr<NodeCacheClient> node_cache_ = std::make_unique<NodeCacheClient>(*this);
 };
 
 }  // namespace ramvol

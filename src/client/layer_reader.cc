@@ -4,7 +4,8 @@
 
 namespace ramvol {
 
-LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone) {
+LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone)
+    : dispatcher_(dispatcher) {
   for (VolumeRoute layer : clone.layers) {
     layer.clone_id = clone.volume_id;
     layer.name = fmt::format("{} (a layer of {})", layer.name, clone.name);
@@ -16,7 +17,9 @@ LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone) {
     }
     Channel& channel = *channels_.emplace_back(std::make_shared<Channel>(dispatcher, layer));
     channel.spread_reads();
-    channel.open_links();
+    if (!dispatcher.get_node_cache().is_usable(channel)) {
+      channel.open_links();
+    }
   }
 }
 
@@ -29,7 +32,8 @@ std::vector<LayerInfo> LayerReader::get_layers() const {
   return layers;
 }
 
-void LayerReader::submit_read(std::size_t layer_index, Call read, Callback<ReadResult> callback) {
+void LayerReader::submit_read(std::size_t layer_index, Call read, bool may_use_node_cache,
+                              Callback<ReadResult> callback) {
   const std::shared_ptr<Channel>& channel = channels_.at(layer_index);
   read.min_log_index = 0;
   read.callback = [channel, callback = std::move(callback)](const Call&, const auto& reply) {
@@ -41,7 +45,11 @@ void LayerReader::submit_read(std::size_t layer_index, Call read, Callback<ReadR
                         .data = ok.payload};
     }));
   };
-  channel->submit_call(std::move(read));
+  if (may_use_node_cache) {
+    dispatcher_.get_node_cache().submit_read(channel, std::move(read));
+  } else {
+    channel->submit_call(std::move(read));
+  }
 }
 
 }  // namespace ramvol

@@ -12,16 +12,19 @@ namespace ramvol {
 
 class LayerReader {
  public:
-  // Starts connecting to the replicas of every layer of `clone`.
+  // Starts connecting to the replicas of each layer of `clone` that no node cache will serve.
   LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone);
 
   [[nodiscard]] std::size_t get_count() const { return channels_.size(); }
   [[nodiscard]] std::vector<LayerInfo> get_layers() const;
 
   // `read` is a kRead call without a callback, and `layer_index` must be in the list.
-  void submit_read(std::size_t layer_index, Call read, Callback<ReadResult> callback);
+  // `may_use_node_cache` needs kNodeCacheFeatureLevel.
+  void submit_read(std::size_t layer_index, Call read, bool may_use_node_cache,
+                   Callback<ReadResult> callback);
 
  private:
+  Dispatcher& dispatcher_;
   std::vector<std::shared_ptr<Channel>> channels_;
 };
 

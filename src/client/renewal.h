@@ -20,6 +20,7 @@ struct Grant {
   Time send_time{};  // The first transmission of the grant.
   bool has_readers = false;
   std::uint32_t feature_level = 0;  // Of the group at that time.
+  LogIndex sealed_index = 0;        // An index at which the volume was sealed, or 0.
 };
 
 // Returns a renewal that counts from `now`, without a callback.

@@ -31,6 +31,7 @@ void ReplicaSelector::load_members() {
     }
   }
   voters_ = std::move(voters);
+  has_local_voter_ = local_count > 0;
   only_local_id_ = local_count == 1 ? only_local_id_ : kNoReplica;
 }
 

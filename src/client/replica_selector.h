@@ -17,6 +17,7 @@ class ReplicaSelector {
 
   // Returns the voter on this machine, or kNoReplica if there is none or more than one.
   [[nodiscard]] ReplicaId get_only_local_id() const { return only_local_id_; }
+  [[nodiscard]] bool has_local_voter() const { return has_local_voter_; }
 
   // Returns the only local voter, or else the near voter with the fewest open pages. Clients break
   // ties differently. Unless `preferred_id` is kNoReplica, others serve only its excess load.
@@ -59,6 +60,7 @@ class ReplicaSelector {
   const Configuration& configuration_;
   std::vector<Voter> voters_;  // In a random order.
   ReplicaId only_local_id_ = kNoReplica;
+  bool has_local_voter_ = false;
   Time survey_time_{};
   std::size_t unsurveyed_batch_count_ = 0;
 };

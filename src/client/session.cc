@@ -333,6 +333,12 @@ void Session::post_read_error(const Error& error, Callback<ReadResult> callback)
       [callback = std::move(callback), error] { callback(tl::unexpected(error)); });
 }
 
+// A read without extents only asks for the state of the group.
+bool Session::may_use_node_cache(const Call& read) const {
+  return grant_.feature_level >= kNodeCacheFeatureLevel && read.request.flags == 0 &&
+         read.request.extent_count > 0;
+}
+
 void Session::read_layer_async(std::size_t layer_index, ReadRequest request,
                                Callback<ReadResult> callback) {
   auto call = prepare_read(request);
@@ -341,7 +347,8 @@ void Session::read_layer_async(std::size_t layer_index, ReadRequest request,
                       channel_->get_route().name, layer_index);
   }
   if (call) {
-    layers_.submit_read(layer_index, std::move(*call), std::move(callback));
+    const bool is_cacheable_read = may_use_node_cache(*call);
+    layers_.submit_read(layer_index, std::move(*call), is_cacheable_read, std::move(callback));
   } else {
     post_read_error(call.error(), std::move(callback));
   }
@@ -356,8 +363,12 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
   }
   call->min_log_index = min_log_index;
   call->spent_time = is_writer() ? readers_->get_spent_time() : Duration::zero();
+  // A confirmed read shows the latest log index and a deletion at once, so it needs the group.
+  const bool uses_node_cache =
+      sealed_index_ > 0 && min_log_index && *min_log_index <= sealed_index_ && !is_writer() &&
+      may_use_node_cache(*call) && dispatcher_.get_node_cache().is_usable(*channel_);
   ReadCache::Copy copy;
-  if (is_cacheable(*call)) {
+  if (!uses_node_cache && is_cacheable(*call)) {
     copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);
   }
   if (!copy.pages.empty()) {
@@ -368,7 +379,11 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
                     callback = std::move(callback)](const Call& read, const Result<Reply>& reply) {
     self->handle_read_reply(read, reply, copy, callback);
   };
-  channel_->submit_call(std::move(*call));
+  if (uses_node_cache) {
+    dispatcher_.get_node_cache().submit_read(channel_, std::move(*call));
+  } else {
+    channel_->submit_call(std::move(*call));
+  }
 }
 
 // The caller of a conditional read has its own copy.
@@ -392,6 +407,9 @@ void Session::handle_read_reply(const Call& call, const Result<Reply>& reply,
   ReadResult result{response.log_index, response.used_bytes,
                     response.has_flag(ClientResponse::kIsUnchanged),
                     response.has_flag(ClientResponse::kIsSealed), reply->payload};
+  if (result.is_sealed) {
+    result.log_index = sealed_index_ = std::max(sealed_index_, response.log_index);
+  }
   std::vector<std::byte> buffer;
   if (result.is_unchanged && !copy.pages.empty()) {
     mark_rare_branch("client.cached_read");

@@ -50,6 +50,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   };
 
   [[nodiscard]] bool is_writer() const { return grant_.is_writer(); }
+  [[nodiscard]] bool may_use_node_cache(const Call& read) const;
   [[nodiscard]] ClientRequest create_request(RequestType type) const;
   [[nodiscard]] Result<void> validate_extent(const Extent& extent) const;
   [[nodiscard]] Result<Call> prepare_write(WriteBatch batch);
@@ -80,6 +81,9 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Grant grant_;
   LayerReader layers_;
   bool has_readers_;
+  // The highest index at which a replica has shown the seal, or 0. The contents are the same at
+  // all.
+  LogIndex sealed_index_ = grant_.sealed_index;
   std::shared_ptr<ReaderSessionClient> readers_ = std::make_shared<ReaderSessionClient>(
       std::make_shared<ReaderChannel>(dispatcher_, channel_, grant_.feature_level));
 

@@ -1,1 +1,1 @@
-ramvol_add_library(daemon ramvol_volume ramvol_node_agent)
+ramvol_add_library(daemon ramvol_node_cache ramvol_node_agent)

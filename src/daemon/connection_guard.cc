@@ -103,6 +103,23 @@ void ConnectionGuard::adopt_caller(ConnectionId connection_id, Bytes ticket) {
   handle_accept(connection_id, caller->principal);
 }
 
+const Principal* ConnectionGuard::find_valid_caller(std::string_view ticket) {
+  constexpr std::size_t kMaxCallerCount = 4096;
+  auto entry = callers_by_ticket_.find(absl::string_view(ticket.data(), ticket.size()));
+  if (entry == callers_by_ticket_.end()) {
+    const std::optional<TokenKey>& token_key = table_.get_key_ring().token_key;
+    const auto caller = token_key ? open_ticket(*token_key, ticket) : std::nullopt;
+    if (!caller) {
+      return nullptr;
+    }
+    if (callers_by_ticket_.size() >= kMaxCallerCount) {
+      callers_by_ticket_.clear();
+    }
+    entry = callers_by_ticket_.emplace(std::string(ticket), caller->principal).first;
+  }
+  return find_refusal(entry->second) ? nullptr : &entry->second;
+}
+
 void ConnectionGuard::apply_table() {
   const KeyRing& key_ring = table_.get_key_ring();
   const auto compute_id = [](const std::optional<Key>& secret) {

@@ -3,6 +3,7 @@
 // thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "auth/audit_log.h"
@@ -21,6 +22,10 @@ class ConnectionGuard final : public ConnectionHandler {
   void handle_accept(ConnectionId connection_id, const Principal& principal) override;
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
+
+  // Returns the holder of `ticket`, or null unless it could connect now. The result is valid until
+  // the next call. It is for a node that forwards the requests of many callers on one connection.
+  const Principal* find_valid_caller(std::string_view ticket);
 
  private:
   struct Refusal {
@@ -49,6 +54,7 @@ class ConnectionGuard final : public ConnectionHandler {
   absl::flat_hash_set<ConnectionId> denied_ids_;  // Open until their initiators have read why.
   WallTime next_expiry_time_ = kNoExpiry;         // No open connection expires earlier.
   TimerId expiry_timer_;
+  absl::flat_hash_map<std::string, Principal> callers_by_ticket_;  // Saves their decryption.
 };
 
 }  // namespace ramvol

@@ -5,7 +5,9 @@
 #include "base/error.h"
 #include "control/limits.h"
 #include "daemon/connection_guard.h"
+#include "daemon/request_access.h"
 #include "node_agent/node_agent.h"
+#include "node_cache/node_cache.h"
 #include "wire/frame_type.h"
 
 namespace ramvol {
@@ -16,7 +18,8 @@ Result<std::unique_ptr<Daemon>> Daemon::open(Runtime& runtime, MutableBytes memo
   auto data_plane = DataPlane::open(runtime, memory,
                                     {.incarnation = options.node.incarnation,
                                      .tuning = options.tuning,
-                                     .hooks = std::move(options.hooks)});
+                                     .hooks = std::move(options.hooks),
+                                     .node_cache = std::move(options.node_cache)});
   RAMVOL_RETURN_IF_ERROR(data_plane);
   auto agent = std::make_unique<NodeAgent>(
       runtime, **data_plane,
@@ -24,6 +27,7 @@ Result<std::unique_ptr<Daemon>> Daemon::open(Runtime& runtime, MutableBytes memo
                        .tuning = options.control_tuning,
                        .request_upgrade = std::move(options.request_upgrade)});
   std::unique_ptr<Daemon> daemon(new Daemon(runtime, std::move(*data_plane), std::move(agent)));
+  daemon->connect_node_cache();
   runtime.set_accept_handler(*daemon->guard_);
   return daemon;
 }
@@ -36,6 +40,20 @@ Daemon::Daemon(Runtime& runtime, std::unique_ptr<DataPlane> data_plane,
                                                static_cast<ConnectionHandler&>(*this))) {}
 
 Daemon::~Daemon() = default;
+
+void Daemon::connect_node_cache() {
+  NodeCache& cache = data_plane_->get_node_cache();
+  RootSession& session = agent_->get_session();
+  cache.get_directory().request_entries =
+      std::bind_front(&RootSession::request_directory, &session);
+  session.directory_observer =
+      std::bind_front(&NodeDirectory::handle_entries, &cache.get_directory());
+  cache.is_caller_authorized = [this](const NodeCacheRequest& request, std::string_view ticket) {
+    static const Principal kSecretHolder = Principal::make_node();
+    const Principal* caller = ticket.empty() ? &kSecretHolder : guard_->find_valid_caller(ticket);
+    return caller != nullptr && is_cache_request_authorized(*caller, request);
+  };
+}
 
 void Daemon::handle_accept(ConnectionId connection_id, const Principal& principal) {
   data_plane_->handle_accept(connection_id, principal);

@@ -23,6 +23,7 @@ struct DaemonOptions {
   Tuning tuning;
   ControlTuning control_tuning;
   SegmentHooks hooks;
+  NodeCacheOptions node_cache;
   // Asks the anchor to run the binary at `daemon_path`, and returns at once. A later generation
   // finds the outcome in node.last_upgrade. May be called again with the same upgrade_id.
   std::function<void(std::uint64_t upgrade_id, const std::string& daemon_path)> request_upgrade;
@@ -41,6 +42,8 @@ class Daemon : private ConnectionHandler {
 
  private:
   Daemon(Runtime& runtime, std::unique_ptr<DataPlane> data_plane, std::unique_ptr<NodeAgent> agent);
+
+  void connect_node_cache();
 
   void handle_accept(ConnectionId connection_id, const Principal& principal) override;
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;

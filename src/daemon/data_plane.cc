@@ -40,7 +40,9 @@ class SegmentDataPlane final : public DataPlane, private Poller {
             .log_pool_pages = get_log_pool_pages(*segment_)},
         replicas_(context_),
         copy_scheduler_(context_, replicas_),
-        router_(options_.incarnation, context_, replicas_, copy_scheduler_) {
+        node_cache_(context_, options_.incarnation,
+                    std::bind_front(&ReplicaSet::find_replica, &replicas_), options_.node_cache),
+        router_(options_.incarnation, context_, replicas_, copy_scheduler_, node_cache_) {
     // At half of the pool the other logs shrink, and at three quarters their writers wait.
     context_.raft.max_held_log_pages = context_.log_pool_pages * 5 / 8;
     if (context_.raft.generation > 1) {
@@ -69,6 +71,8 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   [[nodiscard]] std::size_t get_unused_offset() const override {
     return segment_->get_header().allocator.first_unused_page * kPageSize;
   }
+
+  NodeCache& get_node_cache() override { return node_cache_; }
 
   std::optional<ReplicaInspection> inspect_replica(VolumeId volume_id) override {
     Replica* replica = replicas_.find_replica(volume_id);
@@ -286,6 +290,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     runtime_.flush();
     next_time =
         std::min(next_time, copy_scheduler_.poll(now, payload_stager_.take_payload_activity()));
+    next_time = std::min(next_time, node_cache_.poll(now));
     next_time = std::min(next_time, flow_.poll(now));
     runtime_.flush();
     if (replicas_.reclaim_pages()) {
@@ -341,6 +346,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   VolumeContext context_;
   ReplicaSet replicas_;
   CopyScheduler copy_scheduler_;
+  NodeCache node_cache_;
   FrameRouter router_;
   PayloadStager payload_stager_{context_, replicas_};
   std::map<std::uint64_t, LocalCall> local_calls_;

@@ -7,15 +7,19 @@
 
 #include "base/runtime.h"
 #include "base/tuning.h"
+#include "node_cache/options.h"
 #include "segment/segment_hooks.h"
 #include "volume/replica_host.h"
 
 namespace ramvol {
 
+class NodeCache;
+
 struct DataPlaneOptions {
   Incarnation incarnation;
   Tuning tuning;
   SegmentHooks hooks;
+  NodeCacheOptions node_cache;
 };
 
 // One replica's position, for consistency checks.
@@ -39,6 +43,8 @@ class DataPlane : public ReplicaHost, public ConnectionHandler {
   // Data pages are first used in address order. Returns the offset of the first one never used, so
   // that the memory after it can be populated ahead of need.
   [[nodiscard]] virtual std::size_t get_unused_offset() const = 0;
+
+  virtual NodeCache& get_node_cache() = 0;
 
   // Both take time in proportion to the stored pages.
   [[nodiscard]] virtual std::optional<ReplicaInspection> inspect_replica(VolumeId volume_id) = 0;

@@ -156,6 +156,11 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
     return;
   }
   const std::optional<VolumeAccess> access = authorize_request(principal, *request, trailer);
+  if (access && request->type == RequestType::kCachedRead) {
+    return node_cache_.handle_client_read({connection_id, principal, *request,
+                                           find_presented_key(principal, *request, frame.body),
+                                           trailer});
+  }
   Replica* replica = access ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
     replica->handle_request(
@@ -197,6 +202,8 @@ void FrameRouter::handle_replica_request(ConnectionId connection_id, const Frame
     if (const auto request = consume_record<CopyRequest>(body)) {
       copy_scheduler_.add_request(connection_id, *request);
     }
+  } else if (frame.type == FrameType::kCacheRequest) {
+    node_cache_.handle_peer_request(connection_id, body);
   } else if (frame.type == FrameType::kRepairRequest) {
     const auto request = consume_record<RepairMessage>(body);
     if (Replica* replica = request ? replicas_.find_replica(request->volume_id) : nullptr) {

@@ -9,17 +9,19 @@
 #include "daemon/frame_proxy.h"
 #include "daemon/replica_set.h"
 #include "link/link_table.h"
+#include "node_cache/node_cache.h"
 
 namespace ramvol {
 
 class FrameRouter {
  public:
   FrameRouter(Incarnation incarnation, VolumeContext& context, ReplicaSet& replicas,
-              CopyScheduler& copy_scheduler)
+              CopyScheduler& copy_scheduler, NodeCache& node_cache)
       : incarnation_(incarnation),
         context_(context),
         replicas_(replicas),
-        copy_scheduler_(copy_scheduler) {
+        copy_scheduler_(copy_scheduler),
+        node_cache_(node_cache) {
     context.attach_observer = std::bind_front(&FrameRouter::record_attach, this);
   }
 
@@ -53,6 +55,7 @@ class FrameRouter {
   VolumeContext& context_;
   ReplicaSet& replicas_;
   CopyScheduler& copy_scheduler_;
+  NodeCache& node_cache_;
   // A peer's connection leaves this map when the link table adopts it.
   absl::flat_hash_map<ConnectionId, AcceptedConnection> connections_;
   // The connections of each account that have most recently started to send chunks.

@@ -10,6 +10,7 @@ Action get_action(RequestType type) {
   switch (type) {
     case RequestType::kProbe:
     case RequestType::kRead:
+    case RequestType::kCachedRead:
     case RequestType::kRenewReader:
     case RequestType::kWatch:
     case RequestType::kReportFiles:
@@ -70,7 +71,8 @@ std::optional<VolumeAccess> authorize_request(const Principal& principal,
   Resource resource{.volume_id = request.volume_id};
   VolumeAccess access = claims.is_read_only ? VolumeAccess::kRead : VolumeAccess::kWrite;
   if ((request.flags & ClientRequest::kIsLayerRead) != 0 &&
-      (request.type == RequestType::kRead || request.type == RequestType::kProbe)) {
+      (request.type == RequestType::kRead || request.type == RequestType::kCachedRead ||
+       request.type == RequestType::kProbe)) {
     access = VolumeAccess::kLayerRead;
     resource = {.has_volume_key =
                     is_valid_key(principal, request.volume_id, access, request.attachment_id)};
@@ -83,6 +85,26 @@ std::optional<VolumeAccess> authorize_request(const Principal& principal,
   return !is_root_volume(request.volume_id) && is_authorized(claims, action, resource)
              ? std::optional(access)
              : std::nullopt;
+}
+
+VolumeKey find_presented_key(const Principal& principal, const ClientRequest& request, Bytes body) {
+  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
+    return request.attachment_id;
+  }
+  return principal.claims.role == Role::kTenant
+             ? load_record<VolumeKey>(body.last(sizeof(VolumeKey)))
+             : VolumeKey{};
+}
+
+bool is_cache_request_authorized(const Principal& caller, const NodeCacheRequest& request) {
+  const ClientRequest read{.volume_id = request.volume_id,
+                           .attachment_id = request.volume_key,
+                           .type = RequestType::kRead,
+                           .flags = request.has_flag(NodeCacheRequest::kIsLayerRead)
+                                        ? ClientRequest::kIsLayerRead
+                                        : std::uint8_t{}};
+  Bytes trailer = get_record_bytes(request.volume_key);
+  return authorize_request(caller, read, trailer).has_value();
 }
 
 }  // namespace ramvol

@@ -178,6 +178,37 @@ void add_node_gauges(MetricWriter& writer, const std::vector<NodeSummary>& nodes
   }
 }
 
+// A node is left out until its node cache is first used.
+void add_node_cache_counters(MetricWriter& writer, const std::vector<NodeSummary>& nodes) {
+  using Totals = control::NodeCacheTotals;
+  const auto add_samples = [&](auto get_value, std::string_view further_labels) {
+    for (const NodeSummary& node : nodes) {
+      if (node.counters().has_node_cache()) {
+        writer.add_sample(format_label("node", node.name()).append(further_labels),
+                          (node.counters().node_cache().*get_value)());
+      }
+    }
+  };
+  const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    add_samples(get_value, "");
+  };
+  add_metric("node_cache_bytes", "Sealed data in the node cache.", &Totals::cached_bytes);
+  add_metric("node_cache_hits_total", "Chunks that were cached.", &Totals::hit_count);
+  add_metric("node_cache_misses_total", "Chunks that were not.", &Totals::miss_count);
+  writer.start_metric("node_cache_received_bytes_total", "Fetched, by source.");
+  add_samples(&Totals::received_owner_bytes, R"(,source="owner")");
+  add_samples(&Totals::received_replica_bytes, R"(,source="replica")");
+  writer.start_metric("node_cache_sent_bytes_total", "Served, by destination.");
+  add_samples(&Totals::client_bytes, R"(,destination="client")");
+  add_samples(&Totals::peer_bytes, R"(,destination="node")");
+  add_metric("node_cache_evicted_bytes_total", "Evicted for space.", &Totals::evicted_bytes);
+  add_metric("node_cache_lost_chunks_total", "Chunks that were reclaimed or corrupt.",
+             &Totals::lost_chunk_count);
+  add_metric("node_cache_bypasses_total", "Times that a slow or silent node was bypassed.",
+             &Totals::bypass_count);
+}
+
 // A node without counters is left out, because a zero would look like a counter reset.
 void add_node_counters(MetricWriter& writer, const std::vector<NodeSummary>& nodes) {
   const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
@@ -200,6 +231,7 @@ void add_node_counters(MetricWriter& writer, const std::vector<NodeSummary>& nod
              &NodeCounters::corrupt_page_count);
   add_metric("node_repaired_pages_total", "Pages repaired from a peer.",
              &NodeCounters::repaired_page_count);
+  add_node_cache_counters(writer, nodes);
   writer.start_metric("node_write_latency_seconds",
                       "From a write's arrival at the leader to its acknowledgement.", "histogram");
   for (const NodeSummary& node : nodes) {

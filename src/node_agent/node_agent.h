@@ -26,6 +26,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
+  RootSession& get_session() { return session_; }
   LocalAccessTable& get_access_table() { return session_.get_access_table(); }
 
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const {

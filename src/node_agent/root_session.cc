@@ -13,6 +13,21 @@ namespace {
 
 constexpr int kMaxReplicasPerReport = 500;
 
+control::NodeCacheTotals encode_cache_counters(const NodeCacheCounters& counters) {
+  control::NodeCacheTotals message;
+  message.set_hit_count(counters.hit_count);
+  message.set_miss_count(counters.miss_count);
+  message.set_client_bytes(counters.client_bytes);
+  message.set_peer_bytes(counters.peer_bytes);
+  message.set_received_owner_bytes(counters.received_owner_bytes);
+  message.set_received_replica_bytes(counters.received_replica_bytes);
+  message.set_evicted_bytes(counters.evicted_bytes);
+  message.set_lost_chunk_count(counters.lost_chunk_count);
+  message.set_bypass_count(counters.bypass_count);
+  message.set_cached_bytes(counters.cached_bytes);
+  return message;
+}
+
 control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
   control::NodeCounters message;
   message.set_write_count(counters.write_count);
@@ -30,6 +45,9 @@ control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
   }
   message.mutable_write_latency_counts()->Add(counts.begin(), counts.end());
   message.set_write_latency_sum_seconds(counters.write_latency.sum.count());
+  if (counters.node_cache != NodeCacheCounters{}) {
+    *message.mutable_node_cache() = encode_cache_counters(counters.node_cache);
+  }
   return message;
 }
 
@@ -82,6 +100,15 @@ bool RootSession::should_accept_invitation(const control::ClusterView& view) {
 
 void RootSession::accept_invitation(const control::ClusterView& view, ConnectionId offered_id) {
   open_session({decode_record<Address>(view.leader_address())}, offered_id);
+}
+
+bool RootSession::request_directory(std::uint32_t known_digest) {
+  if (is_accepted_) {
+    control::NodeReport report;
+    report.set_directory_digest(known_digest);
+    send_reports({}, std::move(report));
+  }
+  return is_accepted_;
 }
 
 void RootSession::search_leader(Duration delay) {
@@ -342,6 +369,8 @@ void RootSession::execute_command(const control::NodeCommand& command) {
       add_lease_grant(report);
       return send_reports({}, std::move(report));
     }
+    case control::NodeCommand::kNodeDirectory:
+      return directory_observer(to_bytes(command.node_directory().entries()));
     case control::NodeCommand::kProbePeer:
       return probe_peer(command.probe_peer());
     case control::NodeCommand::BODY_NOT_SET:

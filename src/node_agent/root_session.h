@@ -60,6 +60,10 @@ class RootSession final : private ConnectionHandler {
   std::function<void()> session_observer;
   // Gets each envelope of an accepted session, after its command is executed.
   std::function<void(control::Envelope&)> answer_observer;
+  // Asks the root leader for a control::NodeDirectory, whose entries directory_observer then gets.
+  // Returns false if the node has no session.
+  bool request_directory(std::uint32_t known_digest);
+  std::function<void(Bytes entries)> directory_observer = [](Bytes /*entries*/) {};
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;

@@ -1,4 +1,4 @@
-ramvol_add_library(ramvold ramvol_anchor ramvol_segment Threads::Threads)
+ramvol_add_library(ramvold ramvol_anchor ramvol_node_cache Threads::Threads)
 
 add_executable(ramvold main.cc)
 target_link_libraries(ramvold ramvol_ramvold ramvol_daemon ramvol_net)

@@ -14,6 +14,7 @@
 #include "ramvold/oom_score.h"
 #include "ramvold/poisoned_pages.h"
 #include "ramvold/populator_process.h"
+#include "ramvold/reclaimable_slab.h"
 
 namespace ramvol {
 namespace {
@@ -95,6 +96,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   const auto daemon = Daemon::open(
       **loop, (*mapping)->get_memory(),
       {.node = node,
+       .node_cache = {{.max_bytes = start->parameters.node_cache_bytes}, allocate_reclaimable_slab},
        .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
   RAMVOL_RETURN_IF_ERROR(daemon);
 

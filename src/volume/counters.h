@@ -26,6 +26,22 @@ struct LatencyBuckets {
   std::chrono::duration<double> sum{};  // Nanoseconds in 64 bits could overflow within a year.
 };
 
+// A hit or miss is one chunk that a client or another node has asked for.
+struct NodeCacheCounters {
+  std::uint64_t hit_count = 0;
+  std::uint64_t miss_count = 0;
+  std::uint64_t client_bytes = 0;  // Sent to the clients of this machine.
+  std::uint64_t peer_bytes = 0;    // Sent to other node caches, as an owner or as a replica.
+  std::uint64_t received_owner_bytes = 0;
+  std::uint64_t received_replica_bytes = 0;
+  std::uint64_t evicted_bytes = 0;
+  std::uint64_t lost_chunk_count = 0;  // Failed their checksum, as after the kernel's reclaim.
+  std::uint64_t bypass_count = 0;      // Times that a slow or silent node was bypassed.
+  std::uint64_t cached_bytes = 0;      // The present size, not a total.
+
+  bool operator==(const NodeCacheCounters&) const = default;
+};
+
 // Totals since the daemon started.
 struct DataPlaneCounters {
   std::uint64_t write_count = 0;  // Applied batches that this node acknowledged.
@@ -38,6 +54,7 @@ struct DataPlaneCounters {
   std::uint64_t copied_bytes = 0;    // Received in copy passes.
   std::uint64_t corrupt_page_count = 0;
   std::uint64_t repaired_page_count = 0;
+  NodeCacheCounters node_cache;
 };
 
 }  // namespace ramvol

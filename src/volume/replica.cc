@@ -100,6 +100,8 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kPollSession:
     case RequestType::kListHolds:
       return readers_.handle_request(requester, request, trailer);
+    case RequestType::kCachedRead:  // Only a node cache serves it.
+      break;
   }
   responder_.send_response(requester, Verdict::kInvalid);
 }

@@ -44,6 +44,10 @@ enum class RequestType : std::uint8_t {
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
+  // Like a kRead of a sealed volume, but for the node cache of the client's machine. ReplicaNodes
+  // precede the Extents. After any verdict but kOk, the client asks a replica. A response whose
+  // call_id is 0 is a progress notice. Needs kNodeCacheFeatureLevel.
+  kCachedRead = 30,
 };
 
 // Without it, a clone's replica sends no page: the copy would show zeros for the inherited ones.

@@ -33,6 +33,10 @@ enum class FrameType : std::uint16_t {
   kRepairRequest = 13,
   kRepairResponse = 14,
 
+  // Between node caches. See wire/node_cache.h.
+  kCacheRequest = 15,
+  kCacheResponse = 16,
+
   // Between a client and a replica.
   kClientRequest = 20,
   kClientResponse = 21,

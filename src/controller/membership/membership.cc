@@ -12,6 +12,7 @@
 #include "control/limits.h"
 #include "control/supported_releases.h"
 #include "controller/access/propagation.h"
+#include "controller/membership/node_directory.h"
 #include "controller/membership/replica_reports.h"
 
 namespace ramvol {
@@ -109,6 +110,11 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   set_liveness(*node, node->has_inventory ? Liveness::kConnected : Liveness::kReconnecting);
   if (node->view_version != state_.get_view_version()) {
     send_view(*node);
+  }
+  if (report.has_directory_digest()) {
+    control::NodeCommand command;
+    *command.mutable_node_directory() = make_node_directory(state_, report.directory_digest());
+    send_node_command(context_.runtime, connection_id, std::move(command));
   }
   control::NodeCommand answer;
   report_observer(*node, report, is_first_report, answer);

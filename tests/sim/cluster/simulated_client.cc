@@ -68,6 +68,9 @@ SimulatedClient::SimulatedClient(Network& network, std::string name, VolumeDirec
   if (options_.data_client.holder_name.empty()) {
     options_.data_client.holder_name = get_name();
   }
+  if (options_.colocated_node != nullptr) {
+    options_.data_client.local_node_addresses = {options_.colocated_node->get_address()};
+  }
   start_process();
 }
 

@@ -67,6 +67,7 @@ SimulatedNode& SimulatedCluster::add_node() {
       network_, fmt::format("node-{}", nodes_.size()),
       NodeOptions{.segment_bytes = options_.segment_bytes,
                   .tuning = options_.tuning,
+                  .node_cache = options_.node_cache,
                   .control_tuning =
                       options_.has_root ? std::optional(options_.control_tuning) : std::nullopt,
                   .feature_level = options_.feature_level,

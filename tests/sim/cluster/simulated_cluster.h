@@ -33,6 +33,7 @@ struct ClusterOptions {
   std::size_t node_count = 3;
   std::size_t segment_bytes = kMinSegmentBytes;
   Tuning tuning;
+  NodeCacheOptions node_cache;  // Only with a root.
   // Runs whole daemons, and creates a root group. Otherwise the nodes run only their data planes.
   bool has_root = false;
   ControlTuning control_tuning;

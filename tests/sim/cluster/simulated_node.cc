@@ -172,6 +172,7 @@ void SimulatedNode::open_daemon() {
                     .tuning = options_.tuning,
                     .control_tuning = *options_.control_tuning,
                     .hooks = hooks,
+                    .node_cache = options_.node_cache,
                     .request_upgrade = std::bind_front(&SimulatedNode::request_upgrade, this)}));
 }
 

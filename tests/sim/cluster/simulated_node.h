@@ -18,6 +18,7 @@ class SimulatedNode;
 struct NodeOptions {
   std::size_t segment_bytes = kMinSegmentBytes;
   Tuning tuning;
+  NodeCacheOptions node_cache;
   // If set, the node runs the whole Daemon; otherwise only its DataPlane.
   std::optional<ControlTuning> control_tuning;
   std::uint32_t feature_level = kMaxFeatureLevel;  // Of the cluster, if no Daemon learns it.

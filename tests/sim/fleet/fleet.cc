@@ -6,6 +6,7 @@
 #include "control/encoding.h"
 #include "control/limits.h"
 #include "sim/cluster/root_agreement.h"
+#include "sim/fleet/hot_volume.h"
 
 namespace ramvol::sim {
 namespace {
@@ -23,6 +24,7 @@ ClusterOptions make_cluster_options(const FleetOptions& options) {
   return {.seed = options.seed,
           .node_count = options.node_count,
           .segment_bytes = divide_rounding_up(segment_bytes, kPageSize) * kPageSize,
+          .node_cache = make_shared_slab_options(),
           .has_root = true,
           .control_tuning = options.control_tuning,
           .failure_domain_count = options.rack_count,

@@ -13,6 +13,7 @@ struct FleetOptions {
   std::size_t rack_count = 25;
   std::size_t volume_count = 40'000;
   std::uint64_t volume_bytes = 2'000'000'000;
+  std::uint64_t hot_volume_bytes = 1'000'000'000;  // Of the scenario hot-volume.
   double fill_share = 0.85;            // Of each segment. It determines the segments' size.
   double link_bytes_per_second = 1e9;  // Of each node, in each direction.
   Duration link_fault_duration = 60s;  // Of a cap or a cut.

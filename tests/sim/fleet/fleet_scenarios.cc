@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "sim/fleet/hot_volume.h"
 #include "sim/fleet/link_faults.h"
 
 namespace ramvol::sim {
@@ -236,6 +237,7 @@ struct Scenario {
 
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"steady", run_without_fault},
+    {"hot-volume", run_hot_volume},
     {"pause-daemon", [](Fleet& fleet) { run_pause(fleet, {&fleet.draw_plain_node()}); }},
     {"pause-writer", [](Fleet& fleet) { run_writer_pause(fleet, /*pauses_daemon=*/false); }},
     {"pause-both", [](Fleet& fleet) { run_writer_pause(fleet, /*pauses_daemon=*/true); }},

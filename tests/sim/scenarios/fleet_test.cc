@@ -25,6 +25,13 @@ TEST(Fleet, UpgradesEveryDaemonUnderLoad) {
   EXPECT_GT(run_scenario("upgrade-1min").at("affected_operation_count"), 1000);
 }
 
+TEST(Fleet, SpreadsTheReadsOfOneSealedVolumeOverItsNodes) {
+  FleetOptions options = kSmallFleet;
+  options.hot_volume_bytes = 256 * kMiB;
+  options.control_tuning.cell_size = 10;
+  EXPECT_EQ(run_scenario("hot-volume", options).at("hot_sending_node_count"), options.node_count);
+}
+
 TEST(Fleet, ReplacesAPausedRootLeader) {
   EXPECT_GE(run_scenario("pause-root").at("root_election_count"), 1);
 }

@@ -1,0 +1,1 @@
+ramvol_add_library(node_cache ramvol_volume)
