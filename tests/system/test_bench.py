@@ -29,6 +29,17 @@ def test_open_loop_reports_checked_load_and_deletes_its_volumes(cluster):
     assert cluster.run_json("volume", "list") == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+def test_sealed_reads_benchmark_reports_the_bytes_of_the_nodes():
+    output = run_command(
+        REPOSITORY_DIRECTORY / "bench/sealed_reads.py", "--build", BUILD_DIRECTORY, "--nodes", 4,
+        "--jobs", 1, "--passes", 2, "--files", 50, "--bytes", 10_000_000,
+    ).stdout.decode()
+
+    cold, warm = (dict(word.split("=") for word in line.split()) for line in output.splitlines())
+    assert float(cold["all_nodes_sent_volumes"]) >= 1 > float(warm["all_nodes_sent_volumes"])
+
+
 def test_named_volume_is_overwritten_only_on_request(cluster):
     name = cluster.create_volume("existing", kind="block", size="2MiB")
     data = b"user data" * 200_000

@@ -38,9 +38,12 @@ class NamespaceCluster(Cluster):
         self._secret_path = directory / "secret"
         self._seeds: list[str] = []
         self._segment_size = ""
+        self._anchor_options: tuple[object, ...] = ()
 
     def start(self, node_count: int, segment_size: str, *options: object) -> None:
+        """Each anchor gets `options`."""
         node_names = [f"node-{index}" for index in range(node_count)]
+        self._anchor_options = options
         self._segment_size = segment_size
         self._seeds = [f"{get_ip_address(name)}:{PORT}" for name in node_names]
         self._secret_path.touch(mode=0o600)
@@ -61,7 +64,7 @@ class NamespaceCluster(Cluster):
             *("--name", node_name, "--failure-domain", node_name),
             *("--listen", f"{get_ip_address(node_name)}:{PORT}", *seed_options),
             *("--secret-file", self._secret_path, "--segment-size", self._segment_size),
-            "--allow-overcommit",
+            *("--allow-overcommit", *self._anchor_options),
             program=RAMVOL_ANCHOR,
         )
         log_link = self.directory / f"{node_name}.log"
