@@ -40,6 +40,7 @@ the code of its time; [docs](../docs) describe the current product.
 
 ## The time of a job
 
+- [A mount of its own for private directories](design/private-mount.md)
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)
 - [Fairness between tenants](design/tenant-fairness.md)
 - [Tenants in the root](design/tenants.md)

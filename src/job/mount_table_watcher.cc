@@ -128,7 +128,9 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
       outer_mount = &mount;
     }
   }
-  outer_mount_ = outer_mount;
+  if (outer_mount_.exchange(outer_mount) != outer_mount) {
+    inner_mount_observer_();
+  }
   if (const auto link = std::ranges::find_if(links_, &SymbolicLink::is_replaced);
       link != links_.end()) {
     table_result_ = make_error(

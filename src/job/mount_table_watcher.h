@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -28,6 +29,12 @@ class MountTableWatcher {
   // The table does not say whose an inner mount is. But its removal walks a path through the outer
   // one, and that request names the thread. Call it while `thread_id` waits for the reply.
   void check_path_walk(pid_t thread_id);
+  // Returns whether check_path_walk() needs those requests now.
+  [[nodiscard]] bool has_inner_mount() const { return outer_mount_ != nullptr; }
+  // Must precede start_watching(). `observer` runs on another thread after that has changed.
+  void set_inner_mount_observer(std::function<void()> observer) {
+    inner_mount_observer_ = std::move(observer);
+  }
 
   // Returns kSystem if a mount is hidden or was seen hidden, or if a writable mount inside it
   // remains or was removed by a process that does not descend from this one.
@@ -45,6 +52,7 @@ class MountTableWatcher {
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;
+  std::function<void()> inner_mount_observer_ = [] {};
   FileDescriptor mount_table_;
   FileDescriptor stop_receiver_;
   std::jthread thread_;

@@ -222,6 +222,8 @@ Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_
   if (request.is_job || request.is_private()) {
     context.path_walk_handler =
         std::bind_front(&MountTableWatcher::check_path_walk, &mount_table_watcher_);
+    context.mount.options.needs_path_walks =
+        std::bind_front(&MountTableWatcher::has_inner_mount, &mount_table_watcher_);
   }
   volume.mount = create_job_directory(std::move(context));
   if (const Result<void> result = volume.mount->prepare(); !result) {
@@ -370,6 +372,7 @@ Result<void> MountedVolumes::watch_mounts() {
     directories.push_back(volume.request.directory);
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
+  mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });
   return mount_table_watcher_.start_watching(std::move(mounts), std::move(directories),
                                              std::move(links));
 }

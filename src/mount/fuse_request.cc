@@ -58,15 +58,23 @@ void FuseRequest::reply_status(const FileStatus& status) const {
 }
 
 void FuseRequest::send_status(const FileStatus& status) const {
+  send_status(status, get_backend().select_attribute_timeout(status, get_thread_id()));
+}
+
+void FuseRequest::send_status(const FileStatus& status, Duration timeout) const {
   const struct stat attributes = make_stat(status);
-  fuse_reply_attr(request_, &attributes,
-                  to_seconds(get_backend().cache_timeouts.attribute_timeout));
+  fuse_reply_attr(request_, &attributes, to_seconds(timeout));
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
+  return make_entry(status, get_backend().select_attribute_timeout(status, get_thread_id()));
+}
+
+fuse_entry_param FuseRequest::make_entry(const FileStatus& status,
+                                         Duration attribute_timeout) const {
   return {.ino = status.inode_id,
           .attr = make_stat(status),
-          .attr_timeout = to_seconds(get_backend().cache_timeouts.attribute_timeout),
+          .attr_timeout = to_seconds(attribute_timeout),
           .entry_timeout = to_seconds(get_backend().cache_timeouts.entry_timeout)};
 }
 
@@ -98,21 +106,23 @@ void FuseRequest::reply_listing(std::span<const DirectoryEntry> entries, std::si
   const auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
   std::size_t length = 0;
   for (const auto& [name, status, cookie] : entries) {
-    const fuse_entry_param entry = make_entry(status);
-    const auto offset = static_cast<off_t>(cookie);
-    char* const output = buffer.get() + length;
-    const std::size_t free_bytes = capacity - length;
-    const std::size_t entry_length =
-        has_attributes
-            ? fuse_add_direntry_plus(request_, output, free_bytes, name.c_str(), &entry, offset)
-            : fuse_add_direntry(request_, output, free_bytes, name.c_str(), &entry.attr, offset);
-    if (entry_length > free_bytes) {
+    const auto add_entry = [&](char* output, const fuse_entry_param& entry) {
+      const auto offset = static_cast<off_t>(cookie);
+      const std::size_t free_bytes = capacity - length;
+      return has_attributes ? fuse_add_direntry_plus(request_, output, free_bytes, name.c_str(),
+                                                     &entry, offset)
+                            : fuse_add_direntry(request_, output, free_bytes, name.c_str(),
+                                                &entry.attr, offset);
+    };
+    if (add_entry(/*output=*/nullptr, {}) > capacity - length) {
       break;
     }
-    length += entry_length;
     if (has_attributes && cookie >= kFirstEntryCookie) {
       get_backend().prepare_reply(status, /*is_entry=*/true);
     }
+    length += add_entry(buffer.get() + length, has_attributes
+                                                   ? make_entry(status)
+                                                   : make_entry(status, /*attribute_timeout=*/{}));
   }
   fuse_reply_buf(request_, buffer.get(), length);
 }

@@ -31,6 +31,8 @@ class FuseRequest {
   [[nodiscard]] uid_t get_shown_uid(const FileStatus& status) const;
   [[nodiscard]] struct stat make_stat(const FileStatus& status) const;
   [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status) const;
+  [[nodiscard]] fuse_entry_param make_entry(const FileStatus& status,
+                                            Duration attribute_timeout) const;
 
   // Returns a callback that replies with the error of its argument, or else calls
   // reply(request, value).
@@ -51,6 +53,7 @@ class FuseRequest {
   void reply_status(const FileStatus& status) const;
   // Like reply_status(), without MountBackend::prepare_reply().
   void send_status(const FileStatus& status) const;
+  void send_status(const FileStatus& status, Duration timeout) const;
   void reply_entry(const FileStatus& status) const;
   // Like reply_entry(), for a caller that counts the reference itself. With `keeps_name` the
   // kernel does not look up the name again.

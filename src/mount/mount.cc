@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "mount/private/private_mount.h"
 #include "mount/reader/reader_mount.h"
 #include "mount/writer/writer_mount.h"
 
@@ -16,9 +17,10 @@ Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo
 Mount::~Mount() { RAMVOL_CHECK(!backend_, "directory={}", context_.options.directory); }
 
 Result<void> Mount::start() {
-  Result<std::unique_ptr<MountBackend>> backend = context_.volume->get_info().writer_term != 0
-                                                      ? WriterMount::create(context_)
-                                                      : ReaderMount::create(context_);
+  Result<std::unique_ptr<MountBackend>> backend =
+      context_.volume->get_info().writer_term == 0 ? ReaderMount::create(context_)
+      : context_.options.is_private                ? PrivateMount::create(context_)
+                                                   : WriterMount::create(context_);
   RAMVOL_RETURN_IF_ERROR(backend);
   RAMVOL_RETURN_IF_ERROR((*backend)->start());
   backend_ = std::move(*backend);

@@ -1,5 +1,5 @@
-// The base class of WriterMount, ReaderMount and SealedMount. Each of them serves the FUSE requests
-// of one kind of attachment, and decides what the kernel may cache. See
+// The base class of WriterMount, PrivateMount, ReaderMount and SealedMount. Each of them serves the
+// FUSE requests of one kind of attachment, and decides what the kernel may cache. See
 // journal/design/kernel-caches.md for the argument.
 #pragma once
 
@@ -56,6 +56,10 @@ class MountBackend {
   // Called before each reply that carries the attributes of an inode. A reply with `is_entry` also
   // gives the kernel a reference to the inode.
   virtual void prepare_reply(const FileStatus& /*status*/, bool /*is_entry*/) {}
+  // Called after that, with the thread that gets the reply.
+  virtual Duration select_attribute_timeout(const FileStatus& /*status*/, pid_t /*thread_id*/) {
+    return cache_timeouts.attribute_timeout;
+  }
   // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
   [[nodiscard]] virtual std::uint64_t count_reported_pages(const FileStatus& status) {
     return status.is_incomplete() ? count_pages(status.size) : status.page_count;

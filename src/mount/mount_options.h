@@ -30,6 +30,8 @@ struct MountOptions {
   bool is_private = false;
   bool may_be_unmounted = false;  // An unmount by another process is a regular end.
   std::shared_ptr<RequestObserver> request_observer;  // May be null.
+  // While this returns true, each path that leads through the mount must send a request.
+  std::function<bool()> needs_path_walks = [] { return false; };
   LeaseObserver lease_observer;  // May be empty. Only an unsealed reader calls it.
 };
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import os
+import stat
 
 import pytest
 
@@ -12,7 +13,11 @@ from harness.callers import Credentials, start_caller
 from harness.files import WRITER_MODES, describe_tree, requires_root
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
+from harness.private_directories import (
+    PRIVATE_KINDS, mount_private_directory, mount_published_tree
+)
 from harness.programs import run_command
+from harness.system_calls import MAX_EXPLICIT_TIME_NS
 
 # The namespace maps the owners 1001 and 1002, but not 0 and 3000.
 ID_MAP = "1001 1001 2\n0 1000 1"
@@ -38,6 +43,9 @@ MAX_ROUND_COUNT = 400
 def pytest_generate_tests(metafunc):
     first_seed = metafunc.config.getoption("--first-seed")
     seed_count = metafunc.config.getoption("--seed-count")
+    if "private_kind" in metafunc.fixturenames:
+        metafunc.parametrize("seed", range(first_seed, first_seed + seed_count))
+        return
     cases = [
         pytest.param(mode, seed, id=f"{''.join(mode).lstrip('-') or 'default'}-{seed}")
         for index, mode in enumerate(WRITER_MODES)
@@ -171,3 +179,53 @@ def test_chain_of_clones_behaves_like_tmpfs(cluster, tmpfs, mount_options, is_fu
         cluster.run("volume", "seal", name)
         cluster.run("volume", "clone", name, f"version-{version}")
         name = f"version-{version}"
+
+
+def list_inodes(root):
+    return {path.relative_to(root): path.lstat() for path in walk_paths(root)}
+
+
+def walk_paths(path):
+    yield path
+    if stat.S_ISDIR(path.lstat().st_mode):
+        for child in sorted(path.iterdir()):
+            yield from walk_paths(child)
+
+
+def describe_links_and_times(root, has_clock_times=False):
+    """Return the first name of each path's inode, and its mtime unless that is from a clock."""
+    first_paths = {}
+    return {
+        path: (
+            first_paths.setdefault(status.st_ino, path),
+            status.st_mtime_ns
+            if has_clock_times or status.st_mtime_ns < MAX_EXPLICIT_TIME_NS
+            else None,
+        )
+        for path, status in list_inodes(root).items()
+    }
+
+
+@requires_root
+@pytest.mark.parametrize("private_kind", PRIVATE_KINDS)
+def test_private_directory_behaves_like_tmpfs(cluster, tmpfs, private_kind, is_full_size, seed):
+    """The first job starts empty. Each later job of a cache inherits the tree of the last one."""
+    comparison = Comparison(seed, cluster.make_path("calls.log"))
+    job_count = (20 if is_full_size else 3) if private_kind == "cache" else 1
+    round_count = (MAX_ROUND_COUNT if is_full_size else SHORT_ROUND_COUNT) // job_count + 1
+    for _ in range(job_count):
+        with mount_private_directory(cluster, private_kind, "tree") as directory:
+            with contextlib.ExitStack() as exit_stack:
+                caller_pairs = start_caller_pairs(exit_stack, tmpfs, directory)
+                for _ in range(round_count):
+                    reset_root_modes(tmpfs, directory.path)
+                    comparison.compare_calls(
+                        "writer", caller_pairs, CALL_NAMES, WRITER_CALLS_PER_ROUND
+                    )
+            assert describe_tree(directory.path) == describe_tree(tmpfs)
+            links_and_times = describe_links_and_times(directory.path, has_clock_times=True)
+            assert directory.finish_job() == 0
+        with mount_published_tree(cluster, private_kind, "tree") as published:
+            assert describe_tree(published.path) == describe_tree(tmpfs)
+            assert describe_links_and_times(published.path) == describe_links_and_times(tmpfs)
+            assert describe_links_and_times(published.path, has_clock_times=True) == links_and_times

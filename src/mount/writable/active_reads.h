@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -31,6 +32,13 @@ class ActiveReads {
         waiter->callback();
       }
     }
+  }
+
+  [[nodiscard]] bool has_orphan_reads(const FileTree& tree, InodeId excluded_id) const {
+    return std::ranges::any_of(reads_, [&](const auto& entry) {
+      return entry.second.inode_id != excluded_id &&
+             tree.get_orphan_ids().contains(entry.second.inode_id);
+    });
   }
 
   // Calls `callback` once the present reads of the orphans of `tree` have ended.

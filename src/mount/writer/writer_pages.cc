@@ -1,12 +1,6 @@
 #include "mount/writer/writer_pages.h"
 
 namespace ramvol {
-namespace {
-
-constexpr std::uint64_t kMaxStoredBytes = 128 * kKiB;
-
-}  // namespace
-
 void protect_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
   if (S_ISDIR(status.mode) || inode.reference_count == 0) {
@@ -43,28 +37,11 @@ void record_thread_progress(WriterMount& mount, pid_t thread_id) {
   }
 }
 
-// Storing waits for the locks of the pages. So the file must not be open yet, or their holder could
-// be waiting for this thread.
 void store_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  if (inode.open_count > 0 || inode.has_pages || !S_ISREG(status.mode) || status.size == 0 ||
-      status.size > kMaxStoredBytes) {
-    return;
-  }
-  const auto store_contents = [&](const FileResult<Bytes>& data) {
-    if (data) {
-      mount.kernel_inodes.get_inode(status.inode_id)
-          .add_filled_pages(get_touched_pages(0, data->size()));
-      mount.session->store_pages(status.inode_id, *data);
-    }
-  };
-  if (mount.file_system->is_file_cached(status.inode_id)) {
+  if (inode.open_count == 0 && !inode.has_pages && mount.store_small_file(status)) {
     inode.has_pages = true;
-    mount.file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
-                                 store_contents);
-  } else if (mount.prefetcher->is_file_prefetched(status.inode_id)) {
-    inode.has_pages = true;
-    mount.prefetcher->read_file(status.inode_id, 0, status.size, store_contents);
+    inode.add_filled_pages(get_touched_pages(0, status.size));
   }
 }
 

@@ -1,0 +1,212 @@
+"""What the mount of a private directory caches, and what it still reports from the call."""
+
+import ctypes
+import errno
+import mmap
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.files import MIB, PROVIDE_FUSE, assert_errno, punch_hole, requires_root
+from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
+from harness.guest import scale_count
+from harness.mappings import map_without_descriptor, wait_until_blocked_in
+from harness.private_directories import (
+    find_cache_volume, mount_private_directory, mount_published_tree
+)
+from harness.private_mounts import NOBODY
+from harness.processes import pause_processes
+from harness.programs import RAMVOL, run_command
+from harness.system_calls import LIBC
+
+NO_SPACE_EXIT_CODE = 9
+
+
+@pytest.fixture
+def private(cluster):
+    with mount_private_directory(cluster, "cache", "key", size=8 * MIB) as directory:
+        yield directory
+
+
+def read_published_file(cluster, private, name):
+    assert private.finish_job() == 0
+    with mount_published_tree(cluster, "cache", "key") as published:
+        return (published.path / name).read_bytes()
+
+
+def assert_completes(function):
+    """Run `function` in a process, which fails the test if it blocks."""
+
+    def call_with_timeout():
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(5)
+        function()
+
+    assert wait_for_exit_code(fork_call(call_with_timeout)) == 0
+
+
+def test_repeated_queries_send_no_request(private):
+    def query_tree():
+        assert (private.path / "a/link").stat().st_size == 4
+        assert not (private.path / "a/missing").exists()
+        assert os.pread(descriptor, 100, 0) == b"data"
+        assert sorted(os.listdir(listed_descriptor)) == ["file", "link"]
+
+    (private.path / "a").mkdir()
+    (private.path / "a/file").write_bytes(b"data")
+    (private.path / "a/link").symlink_to("file")
+    time.sleep(0.1)  # The timeout of the file's creation ends.
+    descriptor = os.open(private.path / "a/file", os.O_RDONLY)
+    listed_descriptor = os.open(private.path / "a", os.O_RDONLY)
+    for _ in range(3):
+        query_tree()
+    with pause_processes([private.process]):
+        assert_completes(query_tree)
+    os.close(descriptor)
+    os.close(listed_descriptor)
+
+
+def test_no_change_waits_for_the_volume(cluster, private):
+    def change_files():
+        with open(private.path / "temporary", "wb", buffering=0) as file:
+            file.write(b"data")
+            os.fsync(file.fileno())
+        (private.path / "temporary").rename(private.path / "file")
+
+    with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
+        assert_completes(change_files)
+    assert read_published_file(cluster, private, "file") == b"data"
+
+
+def test_full_directory_refuses_the_write_and_publishes_the_accepted_bytes(cluster, private):
+    accepted = bytearray()
+    with open(private.path / "file", "wb", buffering=0) as file:
+        for length in (16 * MIB, 10_000, 1):
+            with assert_errno(errno.ENOSPC):
+                while True:
+                    data = os.urandom(length)
+                    accepted += data[:file.write(data)]
+        assert os.pwrite(file.fileno(), b"overwritten", 0) == 11
+    accepted[:11] = b"overwritten"
+    assert len(accepted) > 7 * MIB and (private.path / "file").read_bytes() == accepted
+    assert read_published_file(cluster, private, "file") == accepted
+
+
+def test_stores_that_do_not_fit_fail_the_job(cluster, private):
+    path = private.path / "file"
+    path.touch()
+    os.truncate(path, 16 * MIB)
+    with open(path, "r+b") as file:
+        with map_without_descriptor(path, 16 * MIB) as memory:
+            memory[:] = b"s" * len(memory)
+        with assert_errno(errno.ENOSPC):
+            os.fsync(file.fileno())
+        with assert_errno(errno.EIO):
+            path.read_bytes()
+        with assert_errno(errno.ENOSPC):
+            file.close()
+    assert private.finish_job() == NO_SPACE_EXIT_CODE
+    assert find_cache_volume(cluster, "key") is None
+
+
+def test_zeros_can_be_appended_after_a_write_back_of_the_last_page(cluster, private):
+    """They look like an append that this write-back has zeroed. Python would retry EINTR."""
+    with open(private.path / "file", "w+b", buffering=0) as file:
+        file.write(b"head")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:1] = b"H"
+        assert LIBC.write(file.fileno(), bytes(3), ctypes.c_size_t(3)) == 3
+    assert read_published_file(cluster, private, "file") == b"Head\0\0\0"
+
+
+def test_hole_survives_a_write_back_of_its_page(cluster, private):
+    """The write-back is queued behind the fallocate, and precedes the kernel's own zeroing."""
+    path, old_data = private.path / "file", b"o" * mmap.PAGESIZE
+    with open(path, "w+b", buffering=0) as file:
+        file.write(old_data)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[:] == old_data and punch_hole(file.fileno(), 1) == 0
+            pids = [fork_call(lambda: stop_and_call(punch_hole, file.fileno(), 100)),
+                    fork_call(lambda: stop_and_call(store_and_unmap, mapping))]
+            with pause_processes([private.process]):
+                for pid, function_pattern in zip(pids, ("request_wait_answer", "folio_wait|fuse_")):
+                    os.waitpid(pid, os.WUNTRACED)
+                    os.kill(pid, signal.SIGCONT)
+                    wait_until_blocked_in(pid, function_pattern)
+            assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+    expected = bytes(100) + old_data[100:-1] + b"s"
+    assert path.read_bytes() == read_published_file(cluster, private, "file") == expected
+
+
+def stop_and_call(function, *arguments):
+    os.kill(os.getpid(), signal.SIGSTOP)
+    function(*arguments)
+
+
+def store_and_unmap(mapping):
+    mapping[-1] = ord("s")
+    mapping.close()
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_stat_beside_another_never_returns_the_time_before_a_write(private, is_new):
+    def query_status():
+        os.access(path, os.F_OK) and LIBC.stat(bytes(path), buffer)
+
+    path, buffer = private.path / "file", ctypes.create_string_buffer(256)
+    with repeat_in_processes(query_status, 2):
+        for _ in range(scale_count(3000)):
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+            old_time = os.fstat(descriptor).st_ctime_ns
+            os.write(descriptor, b"data")
+            os.close(descriptor)
+            times = {path.stat().st_ctime_ns for _ in range(5)}
+            assert len(times) == 1 and min(times) >= old_time
+            if is_new:
+                path.unlink()
+
+
+JOB_WITHOUT_ROOT = """
+import errno, mmap, os, subprocess
+os.chdir("tree")
+subprocess.run("cp -r /usr/include/linux/netfilter headers; chmod u+s headers/*.h", shell=True)
+with open("headers/x_tables.h", "a") as file:
+    file.write("appended")
+with open("mapped", "w+b") as file:
+    file.truncate(10000)
+    mmap.mmap(file.fileno(), 0)[:] = b"m" * 10000
+try:
+    with open("filler", "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(100000))
+except OSError as error:
+    assert error.errno == errno.ENOSPC
+os.unlink("filler")
+"""
+
+
+@requires_root
+def test_job_without_root_publishes_its_tree(cluster):
+    cluster.directory.chmod(0o755)
+    home = cluster.make_path("home")
+    home.mkdir()
+    shutil.copy(RAMVOL, home)
+    shutil.copy(cluster.issue_token("--tenant", "default")[0].config_path, home / "job.toml")
+    run_command("chown", "-R", NOBODY, home)
+    run_command(
+        *PROVIDE_FUSE, "setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups",
+        "./ramvol", "--config", "job.toml", "run", "--size", "8MiB", "--cache", "key:tree", "--",
+        "/usr/bin/python3", "-c", JOB_WITHOUT_ROOT, cwd=home,
+    )
+    with mount_published_tree(cluster, "cache", "key") as published:
+        header = published.path / "headers/x_tables.h"
+        source = Path("/usr/include/linux/netfilter", header.name)
+        assert header.read_bytes() == source.read_bytes() + b"appended"
+        assert header.stat().st_mode & 0o4000 == 0
+        assert header.with_name("xt_mark.h").stat().st_mode & 0o4000 != 0
+        assert (published.path / "mapped").read_bytes() == b"m" * 10000
+        assert sorted(os.listdir(published.path)) == ["headers", "mapped"]
