@@ -4,6 +4,7 @@ import errno
 import fcntl
 import itertools
 import os
+import threading
 import time
 
 import pytest
@@ -103,6 +104,35 @@ def test_reader_sees_only_whole_records_of_a_leased_file(writer, reader):
             sizes.add(os.fstat(file.fileno()).st_size)
     assert wait_for_exit_code(pid) == 0
     assert not any(size % len(record) for size in sizes)
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+def test_appends_to_a_small_file_need_no_inspection_of_their_caller(writer, mode):
+    with (
+        open(writer.path / "file", mode, buffering=0) as file,
+        close_on_exit(LIBC.inotify_init1(os.O_NONBLOCK)) as events,
+    ):
+        path = f"/proc/{threading.get_native_id()}/syscall"
+        assert LIBC.inotify_add_watch(events, path.encode(), IN_OPEN) > 0
+        for _ in range(10):
+            file.write(b"x" * 9001)
+        with pytest.raises(BlockingIOError):
+            os.read(events, 4096)
+
+
+def test_overwrite_of_an_evicted_page_of_a_small_file_is_whole(writer, reader):
+    """The kernel keeps the pages before and after it."""
+    offset, length, values = PAGE_SIZE + 100, 2 * PAGE_SIZE, itertools.cycle(range(1, 256))
+
+    def overwrite_range():
+        os.posix_fadvise(output.fileno(), PAGE_SIZE, PAGE_SIZE, os.POSIX_FADV_DONTNEED)
+        os.pwrite(output.fileno(), bytes([next(values)]) * length, offset)
+
+    with open(writer.path / "file", "wb", buffering=0) as output:
+        output.write(bytes(5 * PAGE_SIZE + 1))
+        with open(reader.path / "file", "rb") as file, repeat_in_processes(overwrite_range, 1):
+            for _ in range(scale_count(1000)):
+                assert len(set(os.pread(file.fileno(), length, offset))) == 1
 
 
 @pytest.mark.parametrize("mode", ["wb", "ab", "w+b"])

@@ -30,6 +30,8 @@ class FileExtender {
   FileExtender(EventLoop& loop, WriterMount& mount, std::unique_ptr<HelperThread> thread)
       : loop_(loop), mount_(mount), thread_(std::move(thread)) {}
 
+  // Returns whether a file of `size` bytes ends inside a page that the kernel has filled.
+  [[nodiscard]] bool has_cached_tail(InodeId inode_id, std::uint64_t size) const;
   // For the query of capabilities with which `thread_id` begins a truncation. `handler` replies.
   void check_tail(InodeId inode_id, pid_t thread_id, const std::function<void()>& handler);
   // For its FUSE_SETATTR, also after a failure. `range` has been added to the file, and may be
@@ -52,7 +54,6 @@ class FileExtender {
     bool has_data = false;
   };
 
-  [[nodiscard]] bool has_cached_tail(InodeId inode_id, std::uint64_t size) const;
   void complete_extension();
 
   EventLoop& loop_;

@@ -11,6 +11,9 @@
 namespace ramvol {
 namespace {
 
+// Copying this much out of the kernel takes about as long as reading /proc.
+constexpr std::uint64_t kMaxRetrievedFileBytes = 256 * kKiB;
+
 struct PlannedWrite {
   std::uint64_t offset = 0;
   std::uint64_t max_length = kMaxTransferBytes;
@@ -53,6 +56,62 @@ FirstPageLoader::FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThrea
 
 FirstPageLoader::~FirstPageLoader() { mount_.affinity.remove_companion(thread_->get_thread_id()); }
 
+// FileExtender must know whether a call that finds a cached tail is a truncation.
+void FirstPageLoader::prepare_change(InodeId inode_id, pid_t thread_id, const Handler& handler) {
+  const std::uint64_t size = get_file_size(mount_, inode_id);
+  const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
+  const std::uint64_t whole_page_count = (size - size % getpagesize()) / kPageSize;
+  if (inode.writable_count == 0 || size == 0) {
+    handler();
+  } else if (size > kMaxRetrievedFileBytes ||
+             inode.filled_pages.count_present({0, whole_page_count}) < whole_page_count ||
+             (inode.is_mapped() && mount_.file_extender->has_cached_tail(inode_id, size))) {
+    inspect_call(inode_id, thread_id, handler);
+  } else {
+    load_last_page(inode_id, thread_id, handler);
+  }
+}
+
+// Needs no offset, because the write can then begin in any page.
+void FirstPageLoader::load_last_page(InodeId inode_id, pid_t thread_id, const Handler& handler) {
+  const std::uint64_t size = get_file_size(mount_, inode_id);
+  const std::uint64_t tail_offset = size - size % getpagesize();
+  const Handler fallback = [=, this] { inspect_call(inode_id, thread_id, handler); };
+  const auto load_tail = [=, this](Bytes cached_bytes) {
+    if (get_file_size(mount_, inode_id) != size || cached_bytes.size() < tail_offset) {
+      fallback();
+    } else if (cached_bytes.size() == size) {
+      handler();
+    } else if (mount_.file_system->is_file_cached(inode_id)) {
+      load_absent_page(inode_id, tail_offset, thread_id, handler, fallback);
+    } else {
+      fallback();  // Most calls do not need that page, so it is not worth a round trip.
+    }
+  };
+  const std::uint64_t filled_size =
+      mount_.file_extender->has_cached_tail(inode_id, size) ? size : tail_offset;
+  filled_size == 0 ? load_tail({})
+                   : mount_.session->retrieve_bytes({inode_id, 0, filled_size}, load_tail);
+}
+
+void FirstPageLoader::inspect_call(InodeId inode_id, pid_t thread_id, const Handler& handler) {
+  bool is_running = false;
+  const SystemCall call = read_system_call(thread_id, &is_running).value_or(SystemCall());
+  if (is_running) {  // The empty task lets other requests come before the next attempt.
+    mount_.file_probes->submit_task([](InodeProbe&) { return 0; },
+                                    [=, this](int error) {
+                                      error == 0 ? prepare_change(inode_id, thread_id, handler)
+                                                 : handler();
+                                    },
+                                    FileProbes::Dependency::kNothing);
+  } else if (mount_.kernel_inodes.get_inode(inode_id).is_mapped() &&
+             (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
+    mount_.file_extender->check_tail(inode_id, thread_id, handler);
+  } else {
+    load_first_page(inode_id, thread_id, call, handler);
+  }
+}
+
 void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
                                       const Handler& handler) {
   const std::uint64_t size = get_file_size(mount_, inode_id);
@@ -63,10 +122,18 @@ void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const S
     handler();
     return;
   }
+  const auto read_with_probe = [=, this] {
+    mount_.file_probes->submit_task(
+        [=](InodeProbe& probe) {
+          std::byte byte{};
+          return probe.read_pages(inode_id, page_offset, {&byte, 1});
+        },
+        [handler](int /*error*/) { handler(); });
+  };
   const auto load_page = [=, this](Bytes cached_byte) {
-    cached_byte.empty()
-        ? load_absent_page(inode_id, page_offset, thread_id, write.may_open_file, handler)
-        : handler();
+    cached_byte.empty() ? load_absent_page(inode_id, page_offset, thread_id, handler,
+                                           write.may_open_file ? read_with_probe : handler)
+                        : handler();
   };
   if (mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(page_offset / kPageSize)) {
     mount_.session->retrieve_bytes({inode_id, page_offset, 1}, load_page);
@@ -77,7 +144,7 @@ void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const S
 
 // The size of the file is final only once the queued changes are in the tree.
 void FirstPageLoader::load_absent_page(InodeId inode_id, std::uint64_t page_offset, pid_t thread_id,
-                                       bool may_open_file, const Handler& handler) {
+                                       const Handler& handler, const Handler& fallback) {
   mount_.file_system->await_tree([=, this] {
     const std::uint64_t size = get_file_size(mount_, inode_id);
     const Extent range{inode_id, page_offset,
@@ -86,15 +153,8 @@ void FirstPageLoader::load_absent_page(InodeId inode_id, std::uint64_t page_offs
       stores_[inode_id] = {.range = range, .handlers = {handler}};
       mount_.active_reads.await_reads([=](InodeId id) { return id == inode_id; },
                                       [=, this] { read_page(inode_id, thread_id); });
-    } else if (range.length > 0 && may_open_file) {
-      mount_.file_probes->submit_task(
-          [=](InodeProbe& probe) {
-            std::byte byte{};
-            return probe.read_pages(inode_id, page_offset, {&byte, 1});
-          },
-          [handler](int /*error*/) { handler(); });
     } else {
-      handler();
+      range.length > 0 ? fallback() : handler();
     }
   });
 }

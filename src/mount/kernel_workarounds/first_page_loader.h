@@ -2,7 +2,8 @@
 //
 // The kernel ends a FUSE_WRITE after a partly written page that is not up to date, and the
 // request does not say that more follows. Before each write it asks for the file's capabilities.
-// That reply waits while the mount stores the first page of the call in the kernel.
+// That reply waits while the mount stores the first page of the call in the kernel. If the kernel
+// has all other pages of a small file, that can only be the last one. Otherwise /proc shows which.
 // docs/design/page-stores.md has the argument that a store overwrites nothing.
 //
 // Test: test_file_unaligned_writes.py.
@@ -34,10 +35,8 @@ class FirstPageLoader {
   FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThread> thread);
   ~FirstPageLoader();
 
-  // For a query of capabilities by `thread_id`, whose system call is `call` if /proc shows it. Also
-  // calls `handler` if the page cannot be loaded.
-  void load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
-                       const Handler& handler);
+  // For a query of capabilities by `thread_id`. Also calls `handler` if the page cannot be loaded.
+  void prepare_change(InodeId inode_id, pid_t thread_id, const Handler& handler);
 
   // Calls `handler` once no page of the file is being stored. For each request after which its
   // sender may change pages: a query of capabilities, FUSE_SETATTR, and an open with O_RDWR.
@@ -58,8 +57,13 @@ class FirstPageLoader {
     bool is_cancelled = false;
   };
 
+  void load_last_page(InodeId inode_id, pid_t thread_id, const Handler& handler);
+  void inspect_call(InodeId inode_id, pid_t thread_id, const Handler& handler);
+  void load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
+                       const Handler& handler);
+  // Calls `fallback` instead of `handler` if no store is allowed.
   void load_absent_page(InodeId inode_id, std::uint64_t page_offset, pid_t thread_id,
-                        bool may_open_file, const Handler& handler);
+                        const Handler& handler, const Handler& fallback);
   [[nodiscard]] bool may_store_page(const Extent& range, pid_t thread_id) const;
   void read_page(InodeId inode_id, pid_t thread_id);
   void send_page(Store& store, pid_t thread_id, Bytes data);

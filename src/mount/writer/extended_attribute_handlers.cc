@@ -1,6 +1,5 @@
 // The FUSE requests for extended attributes. The kernel has checked their permissions.
 // journal/design/extended-attributes.md has its rules.
-#include <sys/syscall.h>
 
 #include <cerrno>
 #include <string_view>
@@ -41,29 +40,10 @@ void reply_capability_length(const FuseRequest& request, InodeId inode_id) {
 
 void prepare_change(const FuseRequest& request, InodeId inode_id) {
   WriterMount& mount = get_writer(request);
-  const pid_t thread_id = request.get_thread_id();
-  const auto reply = [=, &mount] {
+  mount.first_page_loader->prepare_change(inode_id, request.get_thread_id(), [=, &mount] {
     mount.first_page_loader->await_store(inode_id,
                                          [=] { reply_capability_length(request, inode_id); });
-  };
-  const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-  if (inode.writable_count == 0 ||
-      mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size == 0) {
-    reply();
-    return;
-  }
-  bool is_running = false;
-  const SystemCall call = read_system_call(thread_id, &is_running).value_or(SystemCall());
-  if (is_running) {  // The empty task lets other requests come before the next attempt.
-    mount.file_probes->submit_task(
-        [](InodeProbe&) { return 0; },
-        [=](int error) { error == 0 ? prepare_change(request, inode_id) : reply(); },
-        FileProbes::Dependency::kNothing);
-  } else if (inode.is_mapped() && (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
-    mount.file_extender->check_tail(inode_id, thread_id, reply);
-  } else {
-    mount.first_page_loader->load_first_page(inode_id, thread_id, call, reply);
-  }
+  });
 }
 
 void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,
