@@ -163,8 +163,11 @@ Result<void> check_inherited_metadata(ClusterClient& client, const VolumeRoute& 
     return {};
   }
   VolumeChannel channel(target, [&] { return client.get_stack().get_loop().get_time(); });
+  const TreeSources sources{.last_depth = static_cast<LayerDepth>(channel.get_layers().size()),
+                            .log_index = result.log_index};
+  std::shared_ptr<void> loader;
   const auto tree = client.get_stack().wait_for_result<InheritedTree>(
-      [&](auto callback) { load_inherited_tree(channel, result.log_index, std::move(callback)); });
+      [&](auto callback) { loader = load_inherited_tree(channel, sources, std::move(callback)); });
   if (!tree && tree.error().code == ErrorCode::kInvalidArgument) {
     return make_metadata_error(source);
   }

@@ -73,7 +73,7 @@ FileResult<Bytes> check_readable(const Inode* inode, std::uint64_t offset, std::
 FileSystem::FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options)
     : options_(std::move(options)),
       channel_(std::move(volume), options_.get_time),
-      reader_(channel_) {
+      reader_(channel_, options_.reads_index) {
   if (options_.may_publish) {  // Nobody reads the volume before its seal.
     options_.orphan_grace_period = 0s;
     options_.max_old_orphan_count = 0;
@@ -119,6 +119,7 @@ Result<void> FileSystem::start_writer() {
 }
 
 Time FileSystem::poll() {
+  get_tree().poll_index();
   const Time copy_time = flattener_ ? flattener_->poll() : kNever;
   return std::min(copy_time, writer_ ? writer_->poll() : kNever);
 }
@@ -176,11 +177,37 @@ void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> call
   }
 }
 
+template <typename T, typename Evaluate, typename Reply>
+void FileSystem::evaluate_tree(Evaluate evaluate, Reply reply) {
+  const FileTree& tree = get_tree();
+  std::optional<FileResult<T>> result;
+  if (tree.try_access([&] { result.emplace(evaluate(tree)); })) {
+    reply(std::move(*result));
+    return;
+  }
+  tree.await_index([this, evaluate = std::move(evaluate),
+                    reply = std::move(reply)](const Result<void>& load_result) mutable {
+    if (load_result) {
+      evaluate_tree<T>(std::move(evaluate), std::move(reply));
+    } else {
+      channel_.record_error(load_result.error());
+      reply(to_file_error(load_result.error()));
+    }
+  });
+}
+
 // A writer evaluates first, because its tree may later be ahead of what it has confirmed.
 template <typename T, typename Evaluate>
 void FileSystem::run_query(Evaluate evaluate, FileCallback<T> callback) {
   if (writer_) {
-    reply_when_confirmed<T>(evaluate(get_tree()), std::move(callback));
+    evaluate_tree<T>(std::move(evaluate),
+                     [this, callback = std::move(callback)](FileResult<T> result) mutable {
+                       reply_when_confirmed<T>(std::move(result), std::move(callback));
+                     });
+    return;
+  }
+  if (reader_.is_sealed()) {
+    evaluate_tree<T>(std::move(evaluate), std::move(callback));
     return;
   }
   reader_.fetch({}, [this, evaluate = std::move(evaluate),
@@ -193,7 +220,10 @@ template <typename T, typename Evaluate>
 void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluate evaluate,
                                  FileCallback<T> callback) {
   if (writer_ && !needs_confirmation(caller) && options_.mode < WriterMode::kWriteBack) {
-    await_inode(inode_id, bind_result<T>(evaluate(get_tree()), std::move(callback)));
+    evaluate_tree<T>(std::move(evaluate), [this, inode_id, callback = std::move(callback)](
+                                              FileResult<T> result) mutable {
+      await_inode(inode_id, bind_result<T>(std::move(result), std::move(callback)));
+    });
   } else {
     run_query<T>(std::move(evaluate), std::move(callback));
   }
@@ -205,7 +235,11 @@ FileResult<FileSystem::Commit> FileSystem::commit_change(const Caller& caller, c
   if (const Result<void> state = check_failure(); !state || !writer_) {
     return state ? tl::unexpected(EROFS) : to_file_error(state.error());
   }
-  FileResult<Transaction> transaction = plan(Planner(get_tree(), caller, options_.get_wall_time()));
+  FileResult<Transaction> transaction = tl::unexpected(EAGAIN);
+  if (!get_tree().try_access(
+          [&] { transaction = plan(Planner(get_tree(), caller, options_.get_wall_time())); })) {
+    return tl::unexpected(EAGAIN);
+  }
   RAMVOL_RETURN_IF_ERROR(transaction);
   transaction->is_deferred = is_deferred(caller, options_.mode);
   RAMVOL_RETURN_IF_ERROR(writer_->commit_transaction(*transaction, call_time));
@@ -283,15 +317,27 @@ void FileSystem::finish_clone(const Callback<CloneSummary>& callback) {
   await_tree([=, this] {
     writer_->delete_orphans(/*keeps_recent_orphans=*/false);
     flattener_->finish_copy([=, this](const Result<void>& copy_result) {
-      writer_->get_checkpointer().prepare_publishing();
-      const CloneSummary summary{
-          .is_changed = writer_->has_changes(),
-          .is_complete_copy = flattener_->is_complete(),
-          .copy_error = copy_result ? std::nullopt : std::optional(copy_result.error())};
-      await_changes([=](const Result<void>& result) {
-        callback(result ? Result<CloneSummary>(summary) : tl::unexpected(result.error()));
+      writer_->get_checkpointer().prepare_publishing([=, this] {
+        const CloneSummary summary{
+            .is_changed = writer_->has_changes(),
+            .is_complete_copy = flattener_->is_complete(),
+            .copy_error = copy_result ? std::nullopt : std::optional(copy_result.error())};
+        const Callback<void> finish = [=](const Result<void>& result) {
+          callback(result ? Result<CloneSummary>(summary) : tl::unexpected(result.error()));
+        };
+        summary.is_changed&& copy_result ? write_index(finish) : await_changes(finish);
       });
     });
+  });
+}
+
+// The other changes are sent first, so that they travel while the index is encoded. That also
+// deletes the orphans that await_changes() would, which must precede the index.
+void FileSystem::write_index(const Callback<void>& callback) {
+  await_tree([=, this] {
+    writer_->await_changes([](const Result<void>& /*result*/) {});
+    const auto finish = [=, this] { await_changes(callback); };
+    check_failure() ? writer_->get_checkpointer().write_index(finish) : finish();
   });
 }
 
@@ -378,7 +424,7 @@ void FileSystem::get_extended_attributes(Caller caller, InodeId inode_id,
     return copy_extended_attributes(tree, inode_id, name);
   };
   if (!writer_ && caller.has_confirmed && reader_.is_current()) {
-    callback(evaluate(get_tree()));
+    evaluate_tree<ExtendedAttributes::Values>(std::move(evaluate), std::move(callback));
   } else {
     run_inode_query(caller, inode_id, std::move(evaluate), std::move(callback));
   }
@@ -435,6 +481,14 @@ void FileSystem::read_file(const Caller& caller, InodeId inode_id, std::uint64_t
                            std::size_t length, FileCallback<Bytes> callback) {
   if (length > kMaxTransferBytes) {
     callback(tl::unexpected(EINVAL));
+    return;
+  }
+  if (!get_tree().is_inode_loaded(inode_id)) {
+    evaluate_tree<const Inode*>([=](const FileTree& tree) { return tree.find_inode(inode_id); },
+                                [=, this](const FileResult<const Inode*>& inode) {
+                                  inode ? read_file(caller, inode_id, offset, length, callback)
+                                        : callback(tl::unexpected(inode.error()));
+                                });
     return;
   }
   offset = std::min(offset, kMaxFileBytes);
@@ -599,6 +653,9 @@ bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
   }
   if (!commit && caller.is_page_write_back && commit.error() == ENOSPC) {
     commit = commit_without_holes(caller, range, data, call_time);
+    if (must_retry()) {
+      return false;
+    }
   }
   if (!commit && caller.is_page_write_back) {
     fail_page_save(range, commit.error());

@@ -127,6 +127,9 @@ class FileSystem {
   // waits for the copy of the layers if that is required, and then like await_changes(). Needs
   // poll().
   void finish_clone(const Callback<CloneSummary>& callback);
+  // For any other writer before a seal. Adds the index that finish_clone() would, and then like
+  // await_changes(). A later change discards the index.
+  void write_index(const Callback<void>& callback);
 
   // Returns whether a call has completed whose change can still be acknowledged.
   [[nodiscard]] bool has_deferred_changes() {
@@ -156,10 +159,15 @@ class FileSystem {
   [[nodiscard]] bool is_file_cached(InodeId inode_id) const;
   // Returns the status after all changes so far, acknowledged or not. Performs no I/O.
   [[nodiscard]] FileResult<FileStatus> get_known_status(InodeId inode_id) const;
-  // Returns the tree as it is. A reader's can be old, or partial while it loads a checkpoint.
+  // Returns the tree as it is. A reader's can be old, or partial while it loads a checkpoint. See
+  // also FileSystemOptions::reads_index.
   [[nodiscard]] const FileTree& get_tree() const;
 
  private:
+  // Calls reply(evaluate(tree)) once the tree has loaded what that needs, or with the errno value
+  // that prevents it.
+  template <typename T, typename Evaluate, typename Reply>
+  void evaluate_tree(Evaluate evaluate, Reply reply);
   template <typename T, typename Evaluate>
   void run_query(Evaluate evaluate, FileCallback<T> callback);
   // `evaluate` must depend only on the inode `inode_id`.
@@ -182,8 +190,8 @@ class FileSystem {
   [[nodiscard]] bool must_queue(const PartialPages& partial_pages = {}) const {
     return queue_ && (!queue_->is_empty() || !partial_pages.pages.empty());
   }
-  // Returns false, without a change or a completion, if it must be repeated after an orphan check.
-  // `queue_result` is that of the ChangeQueue.
+  // Returns false, without a change or a completion, if it must be repeated after
+  // JournalWriter::await_retry(). `queue_result` is that of the ChangeQueue.
   using Attempt = std::function<bool(const FileResult<void>& queue_result, Time call_time)>;
   // Unless must_queue(), a first attempt has just returned false.
   void queue_attempt(Attempt attempt, const PartialPages& partial_pages);

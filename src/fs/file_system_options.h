@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "fs/file_types.h"
+#include "fs/index/index_format.h"
 
 namespace ramvol {
 
@@ -43,6 +44,12 @@ struct FileSystemOptions {
   std::function<Time()> get_time;
   std::function<Timestamp()> get_wall_time;  // For the times of inodes.
 
+  // Lets a sealed reader, or the writer of a clone, read the metadata on demand if there is an
+  // index. A mount of a million files then starts in milliseconds instead of seconds
+  // (journal/design/metadata-index.md). It is off because FileSystem::get_tree() then holds only a
+  // part of the files. Turn it on unless the caller walks that tree itself.
+  bool reads_index = false;
+
   // The remaining options concern only a writer.
 
   WriterMode mode = WriterMode::kStrict;
@@ -65,6 +72,9 @@ struct FileSystemOptions {
   // The volume can become a version of a cache, so the writer keeps the cost of its layers bounded.
   bool may_publish = false;
   FlatteningBounds flattening_bounds;
+  // A tree with less metadata gets no index, since its journal loads in as few round trips.
+  std::uint64_t min_indexed_metadata_bytes = 64 * kKiB;
+  std::size_t index_node_bytes = kDefaultIndexNodeBytes;
 };
 
 }  // namespace ramvol

@@ -90,7 +90,22 @@ void Flattener::finish_copy(Callback<void> callback) {
   poll();
 }
 
+bool Flattener::load_tree() {
+  if (!writer_.get_tree().is_whole() && !read_error_ && !std::exchange(is_loading_tree_, true)) {
+    writer_.get_checkpointer().await_whole_tree([this](const Result<void>& result) {
+      is_loading_tree_ = false;
+      if (!result && state_ == State::kCopying) {
+        read_error_ = result.error();
+      }
+    });
+  }
+  return writer_.get_tree().is_whole();
+}
+
 bool Flattener::start_reads() {
+  if (!load_tree()) {
+    return !read_error_;
+  }
   const FileTree::Inodes& inodes = writer_.get_tree().get_inodes();
   const std::uint64_t window_bytes =
       exceeds_bounds(/*factor=*/2) ? kMaxCopyWindowBytes : window_bytes_;

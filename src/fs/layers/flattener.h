@@ -31,6 +31,8 @@ class Flattener {
   enum class State : std::uint8_t { kIdle, kCopying, kCheckpointing, kEnded };
 
   [[nodiscard]] bool exceeds_bounds(std::uint64_t factor) const;
+  // Returns whether the tree is whole. Otherwise starts to load it, unless that has failed.
+  bool load_tree();
   // Returns false if no inherited page is left after the cursor.
   bool start_reads();
   void start_read(LayerDepth depth, const std::vector<Extent>& extents);
@@ -43,6 +45,7 @@ class Flattener {
   Time earliest_start_time_;
   std::uint64_t layer_bytes_ = 0;  // What all layers store.
   State state_ = State::kIdle;
+  bool is_loading_tree_ = false;
   // The pages before this position have been requested.
   InodeId next_inode_id_ = 0;
   std::uint64_t next_page_ = 0;

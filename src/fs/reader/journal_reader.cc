@@ -66,6 +66,10 @@ void JournalReader::start_read() {
     load_layers();
     return;
   }
+  if (!unprepared_frames_.empty()) {
+    load_changed_inodes();
+    return;
+  }
   window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
   const std::uint64_t epoch = state_.superblock.epoch;
   const std::uint64_t stream_id = get_journal_stream_id(epoch);
@@ -125,6 +129,7 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
   }
   if (result && is_current_) {
     load_count_ = 0;
+    reads_index_ = false;
     is_sealed_ |= result->is_sealed;
     complete_requests(read, *result);
   }
@@ -138,6 +143,11 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
 Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadResult& result) {
   const Result<Superblock> superblock = decode_superblock(result.data.first(sizeof(Superblock)));
   RAMVOL_RETURN_IF_ERROR(superblock);
+  if (result.is_sealed && reads_index_) {
+    start_load(*superblock);
+    needs_layers_ = is_sealed_load_ = true;
+    return false;
+  }
   if (superblock->epoch == state_.superblock.epoch + 1 && state_.journal_bytes > 0) {
     return follow_retired_journal(read, result, *superblock);
   }
@@ -177,23 +187,53 @@ void JournalReader::start_load(const Superblock& superblock) {
   window_bytes_ =
       std::min(superblock.get_min_journal_bytes(), kMaxWindowBytes) + kMaxJournalFrameBytes;
   needs_layers_ = superblock.inherits_checkpoint();
+  is_sealed_load_ = false;
 }
 
-// This counts as a read, so no other one is in flight.
+// This counts as a read, so no other one is in flight. The mount of a live reader needs the whole
+// tree.
 void JournalReader::load_layers() {
   ++active_read_count_;
-  load_inherited_tree(channel_, state_.log_index, [this](Result<InheritedTree> inherited) {
+  const TreeSources sources{
+      .first_depth = is_sealed_load_ ? kOwnDepth : 1,
+      .last_depth = state_.superblock.inherits_checkpoint()
+                        ? static_cast<LayerDepth>(channel_.get_layers().size())
+                        : kOwnDepth,
+      .log_index = state_.log_index,
+      .reads_index = reads_index_ && (is_sealed_load_ || channel_.get_info().writer_term != 0)};
+  tree_loader_ = load_inherited_tree(channel_, sources, [this](Result<InheritedTree> inherited) {
+    tree_loader_.reset();
     if (inherited) {
       state_.tree = std::move(inherited->tree);
       state_.inherited_change_bytes = inherited->change_bytes;
       needs_layers_ = false;
-    } else {
-      ActiveRead read{};
-      fail_load(read, std::move(inherited.error()));
+      is_current_ = is_sealed_ = is_sealed_load_;
     }
-    --active_read_count_;
-    start_read();
+    finish_load_step(inherited ? Result<void>() : tl::unexpected(inherited.error()));
   });
+}
+
+// This counts as a read too. The next one fetches the same frames again.
+void JournalReader::load_changed_inodes() {
+  ++active_read_count_;
+  state_.tree.retry_access([this] { state_.tree.prepare_frames(unprepared_frames_); },
+                           [this](const Result<void>& result) {
+                             unprepared_frames_ = {};
+                             finish_load_step(result);
+                           });
+}
+
+void JournalReader::finish_load_step(const Result<void>& result) {
+  if (!result) {
+    ActiveRead read{};
+    fail_load(read, result.error());
+  } else if (is_sealed_) {
+    for (Request& request : std::exchange(waiting_requests_, {})) {
+      fetch_sealed(request.file_range, std::move(request.callback), request.priority);
+    }
+  }
+  --active_read_count_;
+  start_read();
 }
 
 void JournalReader::fail_load(ActiveRead& read, Error error) {
@@ -246,6 +286,10 @@ Result<bool> JournalReader::apply_window(const ActiveRead& read, const ReadResul
 
   Bytes tail = result.data.subspan(read.header_bytes, window.length)
                    .subspan(state_.journal_bytes - window.offset);
+  if (!state_.tree.try_access([&] { state_.tree.prepare_frames(tail); })) {
+    unprepared_frames_.assign(tail.begin(), tail.end());
+    return false;
+  }
   const Status status = state_.tree.apply_frames(
       tail,
       {.version = result.log_index, .unlinked_ids = unlinked_ids_ ? &*unlinked_ids_ : nullptr});

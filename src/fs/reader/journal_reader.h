@@ -23,7 +23,9 @@ struct JournalState {
 
 class JournalReader {
  public:
-  explicit JournalReader(VolumeChannel& channel) : channel_(channel) {}
+  // See FileSystemOptions::reads_index.
+  JournalReader(VolumeChannel& channel, bool reads_index)
+      : channel_(channel), reads_index_(reads_index) {}
 
   // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
   // that call the tree contains every change that was acknowledged before this one. An empty range
@@ -79,6 +81,8 @@ class JournalReader {
   Result<bool> restart_load(const Superblock& superblock);
   void start_load(const Superblock& superblock);
   void load_layers();
+  void load_changed_inodes();
+  void finish_load_step(const Result<void>& result);
   [[nodiscard]] tl::unexpected<Error> make_corruption_error() const;
   void fail_load(ActiveRead& read, Error error);
   // Leaves the requests that need another read in `read`.
@@ -86,7 +90,10 @@ class JournalReader {
   void fail_requests(ActiveRead& read, const Error& error);
 
   VolumeChannel& channel_;
+  bool reads_index_;  // Only the first load may.
   JournalState state_;
+  std::shared_ptr<void> tree_loader_;
+  std::vector<std::byte> unprepared_frames_;  // They change inodes that are not loaded.
   std::deque<Request> waiting_requests_;
   std::optional<std::vector<InodeId>> unlinked_ids_;
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
@@ -98,7 +105,8 @@ class JournalReader {
   bool is_loading_ = true;      // The size of the last window says nothing about the next change.
   bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.
   bool is_sealed_ = false;
-  bool needs_layers_ = false;  // The tree that the journal continues is not loaded yet.
+  bool needs_layers_ = false;    // The tree that the journal continues is not loaded yet.
+  bool is_sealed_load_ = false;  // That load includes the volume's own journal or index.
 };
 
 }  // namespace ramvol

@@ -10,16 +10,6 @@
 namespace ramvol {
 namespace {
 
-bool is_valid_time(const Timestamp& time) {
-  return time.nanoseconds >= 0 && time.nanoseconds < 1'000'000'000;
-}
-
-bool is_valid_mode(std::uint32_t mode) {
-  return mode <= (S_IFMT | ALLPERMS) &&
-         (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
-          S_ISCHR(mode) || S_ISBLK(mode));
-}
-
 // Calls apply(body, text) if `bytes` starts with a Body.
 template <Record Body, typename Apply>
 bool decode_and_apply(Bytes bytes, Apply apply) {
@@ -53,17 +43,6 @@ void log_removed_subdirectory(Directory& directory, std::string_view name, std::
 
 }  // namespace
 
-bool is_valid_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
-         name.find('/') == std::string_view::npos && name.find('\0') == std::string_view::npos;
-}
-
-bool are_attributes_valid(const InodeAttributes& attributes) {
-  return is_valid_mode(attributes.mode) && attributes.size <= kMaxFileBytes &&
-         is_valid_time(attributes.access_time) && is_valid_time(attributes.modification_time) &&
-         is_valid_time(attributes.change_time);
-}
-
 void TreeSize::add_inode(const Inode& inode) {
   ++inode_count;
   page_count += inode.pages.get_page_count();
@@ -80,32 +59,6 @@ void TreeSize::subtract_inode(const Inode& inode) {
   split_bytes -= inode.pages.get_split_count() * get_record_size<PageRecord>();
 }
 
-const Directory::Entry* Directory::find_entry(std::string_view name) const {
-  const auto iterator = entries.find(absl::string_view(name.data(), name.size()));
-  return iterator == entries.end() ? nullptr : &iterator->second;
-}
-
-FileStatus Inode::get_status() const {
-  FileStatus status{attributes, parent_ids.size(), pages.get_page_count()};
-  if (directory) {
-    status.link_count = is_orphan() ? 0 : 2 + directory->subdirectory_count;
-    status.size = kPageSize;
-  }
-  return status;
-}
-
-std::uint64_t Inode::clamp_length(std::uint64_t offset, std::uint64_t length) const {
-  return offset < attributes.size ? std::min(length, attributes.size - offset) : 0;
-}
-
-bool Inode::has_lost_bytes(std::uint64_t offset, std::uint64_t length) const {
-  if (!attributes.is_incomplete() || clamp_length(offset, length) == 0) {
-    return false;
-  }
-  const PageRange range = get_touched_pages(offset, clamp_length(offset, length));
-  return pages.count_present(range) < range.end - range.first;
-}
-
 FileTree::FileTree()
     : named_size_{.metadata_bytes = get_record_size<InodeId>(sizeof(next_cookie_))} {
   Inode& root = *(inodes_[kRootInodeId] = std::make_unique<Inode>());
@@ -116,11 +69,18 @@ FileTree::FileTree()
 
 const Inode* FileTree::find_inode(InodeId inode_id) const {
   const auto iterator = inodes_.find(inode_id);
-  return iterator == inodes_.end() ? nullptr : iterator->second.get();
+  if (iterator != inodes_.end()) {
+    return iterator->second.get();
+  }
+  return needs_index(inode_id) ? load_inode(inode_id) : nullptr;
 }
 
 Inode* FileTree::find_mutable_inode(InodeId inode_id) {
-  return const_cast<Inode*>(find_inode(inode_id));
+  const Inode* inode = find_inode(inode_id);
+  if (inode != nullptr && base_ && base_->has_id(inode_id)) {
+    base_->changed_ids.insert(inode_id);
+  }
+  return const_cast<Inode*>(inode);
 }
 
 const Inode& FileTree::get_inode(InodeId inode_id) const {
@@ -129,19 +89,9 @@ const Inode& FileTree::get_inode(InodeId inode_id) const {
   return *inode;
 }
 
-bool FileTree::is_inode_loaded(InodeId /*inode_id*/) const { return true; }
-
 const Inode* FileTree::find_parent(const Inode& inode) const {
   const Inode* parent = inode.parent_ids.empty() ? nullptr : find_inode(inode.parent_ids.front());
   return parent != nullptr && parent->directory ? parent : nullptr;
-}
-
-std::optional<std::vector<InodeId>> FileTree::list_child_ids(const Inode& directory) const {
-  std::vector<InodeId> inode_ids;
-  for (const auto& [cookie, name] : directory.directory->names_by_cookie) {
-    inode_ids.push_back(directory.directory->find_entry(name)->inode_id);
-  }
-  return inode_ids;
 }
 
 bool FileTree::is_within(const Inode& directory, InodeId ancestor_id) const {
@@ -163,10 +113,10 @@ bool FileTree::apply_records(Bytes records, RecordOrigin origin) {
   return records.empty();
 }
 
-// The size of the volume does not bound the memory that these take.
+// The size of the volume does not bound the memory that these take. Only a checkpoint has them.
 bool FileTree::apply_compressed_records(Bytes body, RecordOrigin origin) {
-  const std::optional<std::vector<std::byte>> buffer = decompress_records(body);
-  if (!buffer || get_charged_metadata_bytes() > 2 * kMaxMetadataBytes) {
+  const std::optional<std::vector<std::byte>> buffer = decompress_block(body);
+  if (!buffer || !is_whole() || get_charged_metadata_bytes() > 2 * kMaxMetadataBytes) {
     return false;
   }
   Bytes records = *buffer;
@@ -258,8 +208,8 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
   const InodeId inode_id = attributes.inode_id;
   if (inode_id < kFirstInodeId || inode_id >= kMaxCounterValue ||
       (inode_id < next_inode_id_ && inodes_.contains(inode_id)) ||
-      !are_attributes_valid(attributes) || link_target.size() > kMaxLinkTargetBytes ||
-      S_ISLNK(attributes.mode) == link_target.empty()) {
+      (base_ && base_->has_id(inode_id)) || !are_attributes_valid(attributes) ||
+      link_target.size() > kMaxLinkTargetBytes || S_ISLNK(attributes.mode) == link_target.empty()) {
     return false;
   }
   Inode& inode = *inodes_.emplace_hint(inodes_.end(), inode_id, std::make_unique<Inode>())->second;
@@ -333,9 +283,15 @@ bool FileTree::add_entry(const EntryRecord& record, std::string_view name, std::
     return false;
   }
   Directory& directory = *parent->directory;
-  if (!directory.entries.emplace(name, Directory::Entry{record.inode_id, record.cookie}).second ||
-      !directory.names_by_cookie.emplace(record.cookie, name).second) {
+  // Nothing checks that the cookies of an index are distinct, so that of a replaced name may not
+  // be.
+  if ((needs_index(record.parent_id) && find_entry(*parent, name)) ||
+      !directory.entries.emplace(name, Directory::Entry{record.inode_id, record.cookie}).second ||
+      (!directory.names_by_cookie.emplace(record.cookie, name).second && !base_)) {
     return false;
+  }
+  if (base_) {
+    base_->record_added_name(record.parent_id, name);
   }
   ++directory.entry_count;
   directory.next_cookie = std::max(directory.next_cookie, record.cookie + 1);
@@ -360,13 +316,16 @@ bool FileTree::remove_entry(InodeId parent_id, std::string_view name, RecordOrig
     return false;
   }
   Directory& directory = *parent->directory;
-  const auto iterator = directory.entries.find(absl::string_view(name.data(), name.size()));
-  if (iterator == directory.entries.end()) {
+  const std::optional<Directory::Entry> entry = find_entry(*parent, name);
+  if (!entry || find_child(*parent, entry->inode_id) == nullptr) {
     return false;
   }
-  Inode& inode = *find_mutable_inode(iterator->second.inode_id);
-  directory.names_by_cookie.erase(iterator->second.cookie);
-  directory.entries.erase(iterator);
+  Inode& inode = *find_mutable_inode(entry->inode_id);
+  directory.names_by_cookie.erase(entry->cookie);
+  directory.entries.erase(absl::string_view(name.data(), name.size()));
+  if (base_) {
+    base_->record_removed_name(parent_id, name, entry->cookie);
+  }
   --directory.entry_count;
   if (inode.directory) {
     inode.directory->last_parent_id = parent_id;

@@ -1,76 +1,26 @@
 // All metadata of a files volume, in memory. It changes only by applying journal records, so the
 // writer, its successor and every reader compute the same tree.
 //
+// A tree can also start from the index of a sealed volume, and hold only what has been accessed or
+// changed since. An access then finds nothing if it needs a node that is not loaded, so its result
+// counts only if try_access() succeeds. An access that has succeeded once always does.
+//
 // Its tables are B-trees: a checkpoint can resume a scan of them, and no insertion rehashes a
 // table.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
-#include <sys/stat.h>
 
 #include <deque>
+#include <functional>
 #include <memory>
-#include <string>
 
-#include "base/time.h"
-#include "fs/file_types.h"
 #include "fs/format/format.h"
-#include "fs/tree/extended_attributes.h"
-#include "fs/tree/page_set.h"
+#include "fs/tree/index_base.h"
+#include "fs/tree/inode.h"
 
 namespace ramvol {
-
-inline constexpr std::uint64_t kFirstEntryCookie = 3;  // "." has cookie 1 and ".." has cookie 2.
-// Inode ids and cookies are below it, so they do not overflow as signed values.
-inline constexpr std::uint64_t kMaxCounterValue = INT64_MAX;
-inline constexpr Duration kNoUnlinkTime = Duration::max();
-
-struct Directory {
-  struct Entry {
-    InodeId inode_id;
-    std::uint64_t cookie;
-  };
-
-  [[nodiscard]] const Entry* find_entry(std::string_view name) const;
-
-  absl::btree_map<std::string, Entry> entries;
-  absl::btree_map<std::uint64_t, std::string> names_by_cookie;
-  std::uint64_t entry_count = 0;
-  std::uint64_t next_cookie = kFirstEntryCookie;
-  std::uint64_t subdirectory_count = 0;
-  std::uint64_t subdirectory_version = 0;  // Of the last record that added or removed one.
-  // The version and name of the latest removals of subdirectories, oldest first. They include all
-  // after removal_log_version, so a reader need not check each name that its kernel has.
-  std::vector<std::pair<std::uint64_t, std::string>> removed_subdirectories;
-  std::uint64_t removal_log_version = UINT64_MAX;
-  InodeId last_parent_id = 0;  // Of an orphan, or 0 if it is not known.
-};
-
-struct Inode {
-  [[nodiscard]] InodeId get_id() const { return attributes.inode_id; }
-  [[nodiscard]] bool is_regular_file() const { return S_ISREG(attributes.mode); }
-  // An orphan has no name, and keeps its data until the writer deletes it.
-  [[nodiscard]] bool is_orphan() const { return parent_ids.empty() && get_id() != kRootInodeId; }
-  // Returns whether it was created without a name, and has had none since.
-  [[nodiscard]] bool is_unnamed() const { return is_orphan() && unlink_time == kNoUnlinkTime; }
-  [[nodiscard]] FileStatus get_status() const;
-  // Returns how many of the bytes [offset, offset + length) are before the end of the file.
-  [[nodiscard]] std::uint64_t clamp_length(std::uint64_t offset, std::uint64_t length) const;
-  // Returns whether one of those bytes is in a hole of an incomplete file.
-  [[nodiscard]] bool has_lost_bytes(std::uint64_t offset, std::uint64_t length) const;
-
-  InodeAttributes attributes;
-  absl::InlinedVector<InodeId, 2> parent_ids;  // One for each name.
-  PageSet pages;                               // Written, or reserved by fallocate.
-  std::string link_target;
-  ExtendedAttributes extended_attributes;
-  std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
-  std::uint64_t version = 0;             // Of the last record that changed the attributes.
-  std::uint64_t page_version = 0;        // Of the last record that changed `pages`.
-  Duration unlink_time = kNoUnlinkTime;  // Of an orphan, on the volume's clock.
-};
 
 // A sum over inodes.
 struct TreeSize {
@@ -101,6 +51,29 @@ class FileTree {
 
   // Creates a tree with an empty root directory.
   FileTree();
+  // Creates the tree of the index with `header`, which is in the volume at `origin.depth`.
+  FileTree(const IndexHeader& header, RecordOrigin origin, IndexReader::ReadFunction read_extents);
+
+  // Returns whether all inodes and entries are in memory.
+  [[nodiscard]] bool is_whole() const { return !base_ || base_->is_whole; }
+  // Returns null for a tree that did not start from an index.
+  [[nodiscard]] const IndexBase* get_index_base() const { return base_.get(); }
+  // Calls `access`, and returns whether its results count. See IndexReader.
+  template <typename Access>
+  bool try_access(Access&& access) const {
+    return base_ ? base_->reader->try_access(access) : (access(), true);
+  }
+  [[nodiscard]] bool has_failed_access() const { return base_ && base_->reader->has_failed(); }
+  // Call it right after try_access() has failed. After its success, try again.
+  void await_index(Callback<void> callback) const;
+  // Repeats `access` until try_access() succeeds. The tree must not move meanwhile.
+  void retry_access(std::function<void()> access, Callback<void> callback) const;
+  // An access of all that apply_frames() needs for `frames`. It must succeed first.
+  void prepare_frames(Bytes frames) const;
+  // An access that takes about `item_count` steps toward is_whole().
+  void load_items(std::size_t item_count);
+  // Loads the nodes that were missed outside try_access(), and drops unchanged inodes from memory.
+  void poll_index() const;
 
   // Applies the records of one frame. Returns false if a record is malformed or contradicts the
   // tree, which must then be discarded.
@@ -110,11 +83,23 @@ class FileTree {
   // For the tree of a parent: no reader of a clone can have its orphans open.
   void delete_orphans();
 
-  // The result stays valid until that inode is deleted.
+  // The result stays valid until that inode is deleted, or poll_index() is called.
   [[nodiscard]] const Inode* find_inode(InodeId inode_id) const;
   [[nodiscard]] const Inode& get_inode(InodeId inode_id) const;
   // Returns false if find_inode() has returned null only because the inode is not loaded yet.
   [[nodiscard]] bool is_inode_loaded(InodeId inode_id) const;
+  [[nodiscard]] std::optional<Directory::Entry> find_entry(const Inode& directory,
+                                                           std::string_view name) const;
+  // Calls `visit` for the entries with a cookie below `end_cookie`, the highest first, until it
+  // returns false.
+  using EntryVisitor = std::function<bool(std::string_view name, const Directory::Entry& entry)>;
+  void visit_entries(const Inode& directory, std::uint64_t end_cookie,
+                     const EntryVisitor& visit) const;
+  // Returns the inode of an entry of `directory`. Returns null only if the access fails.
+  [[nodiscard]] const Inode* find_child(const Inode& directory, InodeId inode_id) const;
+  // Returns a name of the inode in `directory`, among the loaded ones. Scans them.
+  [[nodiscard]] std::optional<std::string> find_name(const Inode& directory,
+                                                     InodeId inode_id) const;
   // Returns the directory of the first name of `inode`, or null if it has none or is not loaded.
   [[nodiscard]] const Inode* find_parent(const Inode& inode) const;
   // Returns the inodes of the entries of `directory`, oldest first, or nothing until they are
@@ -125,6 +110,7 @@ class FileTree {
   // Returns whether `directory` is the directory `ancestor_id` or is below it.
   [[nodiscard]] bool is_within(const Inode& directory, InodeId ancestor_id) const;
 
+  // Has all inodes only if is_whole().
   [[nodiscard]] const Inodes& get_inodes() const { return inodes_; }
   [[nodiscard]] InodeId get_next_inode_id() const { return next_inode_id_; }
   [[nodiscard]] std::uint64_t get_page_count() const {
@@ -154,6 +140,7 @@ class FileTree {
   [[nodiscard]] std::uint64_t get_next_cookie(const Directory& directory) const {
     return std::max(directory.next_cookie, min_new_cookie_);
   }
+  [[nodiscard]] std::uint64_t get_min_new_cookie() const { return min_new_cookie_; }
 
  private:
   bool apply_compressed_records(Bytes body, RecordOrigin origin);
@@ -172,7 +159,15 @@ class FileTree {
     return inode.is_orphan() ? orphan_size_ : named_size_;
   }
 
-  Inodes inodes_;
+  // Defined in indexed_tree.cc, like the other members that use `base_`.
+  [[nodiscard]] bool needs_index(InodeId inode_id) const {
+    return !is_whole() && base_->has_id(inode_id);
+  }
+  [[nodiscard]] const Inode* load_inode(InodeId inode_id) const;
+  void load_entry(InodeId directory_id, std::string_view name, std::string_view value);
+
+  std::unique_ptr<IndexBase> base_;
+  mutable Inodes inodes_;
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> incomplete_ids_;  // Orphans included.
   InodeId next_inode_id_ = kFirstInodeId;
@@ -183,11 +178,5 @@ class FileTree {
   TreeSize orphan_size_;
   std::deque<DeletedInode> deleted_statuses_;  // Oldest first.
 };
-
-// Returns whether `name` can be the name of a directory entry.
-bool is_valid_name(std::string_view name);
-
-// Returns whether the file type, size and times are possible.
-bool are_attributes_valid(const InodeAttributes& attributes);
 
 }  // namespace ramvol

@@ -9,8 +9,8 @@ namespace ramvol {
 namespace {
 
 // The root is its own parent.
-const Inode& get_parent(const FileTree& tree, const Inode& directory) {
-  return directory.parent_ids.empty() ? directory : tree.get_inode(directory.parent_ids.front());
+FileResult<const Inode*> access_parent(const FileTree& tree, const Inode& inode) {
+  return inode.parent_ids.empty() ? &inode : access_inode(tree, inode.parent_ids.front());
 }
 
 }  // namespace
@@ -30,8 +30,12 @@ FileResult<ResolvedEntry> resolve_entry(const FileTree& tree, const EntryName& e
   if (!is_valid_name(entry.name)) {
     return tl::unexpected(entry.name.size() > kMaxNameBytes ? ENAMETOOLONG : EINVAL);
   }
-  if (const Directory::Entry* found = directory->find_entry(entry.name)) {
-    return ResolvedEntry{*parent, &tree.get_inode(found->inode_id), found->cookie};
+  if (const std::optional<Directory::Entry> found = tree.find_entry(**parent, entry.name)) {
+    const Inode* inode = tree.find_child(**parent, found->inode_id);
+    if (inode == nullptr) {
+      return tl::unexpected(EIO);
+    }
+    return ResolvedEntry{*parent, inode, found->cookie};
   }
   return ResolvedEntry{*parent, nullptr, tree.get_next_cookie(*directory)};
 }
@@ -47,7 +51,7 @@ FileResult<const Inode*> look_up_inode(const FileTree& tree, const EntryName& en
   if (inode == nullptr || inode->is_orphan()) {
     return tl::unexpected(ENOENT);
   }
-  return entry.name == "." ? inode : &get_parent(tree, *inode);
+  return entry.name == "." ? inode : access_parent(tree, *inode);
 }
 
 FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, InodeId inode_id,
@@ -64,16 +68,20 @@ FileResult<std::vector<DirectoryEntry>> list_entries(const FileTree& tree, Inode
     entries.push_back({".", inode->get_status(), 1});
   }
   if (cookie < 2) {
-    entries.push_back({"..", get_parent(tree, *inode).get_status(), 2});
+    const FileResult<const Inode*> parent = access_parent(tree, *inode);
+    RAMVOL_RETURN_IF_ERROR(parent);
+    entries.push_back({"..", (*parent)->get_status(), 2});
   }
-  const auto& names = inode->directory->names_by_cookie;
-  // A new name gets the highest cookie, so a listing in descending order never reaches it.
-  for (auto iterator = cookie < kFirstEntryCookie ? names.end() : names.lower_bound(cookie);
-       iterator != names.begin() && entries.size() < max_count;) {
-    const auto& [entry_cookie, name] = *--iterator;
-    const InodeId child_id = inode->directory->find_entry(name)->inode_id;
-    entries.push_back({name, tree.get_inode(child_id).get_status(), entry_cookie});
-  }
+  // A new name gets the highest cookie, so a listing in descending order never reaches it. It
+  // continues after an inode that is not loaded, so that one round trip loads all of them.
+  tree.visit_entries(
+      *inode, cookie < kFirstEntryCookie ? UINT64_MAX : cookie,
+      [&](std::string_view name, const Directory::Entry& entry) {
+        const Inode* child = tree.find_child(*inode, entry.inode_id);
+        entries.push_back({std::string(name), child != nullptr ? child->get_status() : FileStatus(),
+                           entry.cookie});
+        return entries.size() < max_count;
+      });
   entries.resize(std::min(entries.size(), max_count));
   return entries;
 }
@@ -90,11 +98,12 @@ FileResult<ExtendedAttributes::Values> copy_extended_attributes(
 
 std::string find_path(const FileTree& tree, const Inode& inode) {
   std::string path;
-  for (const Inode* child = &inode; !child->parent_ids.empty(); child = &get_parent(tree, *child)) {
-    const auto entry =
-        std::ranges::find(get_parent(tree, *child).directory->entries, child->get_id(),
-                          [](const auto& candidate) { return candidate.second.inode_id; });
-    path.insert(0, "/" + entry->first);
+  for (const Inode* child = &inode; child != nullptr && !child->parent_ids.empty();) {
+    const Inode* parent = tree.find_parent(*child);
+    const std::optional<std::string> name =
+        parent != nullptr ? tree.find_name(*parent, child->get_id()) : std::nullopt;
+    path.insert(0, "/" + name.value_or(fmt::format("<inode_id={}>", child->get_id())));
+    child = parent;
   }
   return path;
 }

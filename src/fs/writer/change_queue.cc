@@ -9,8 +9,14 @@ namespace ramvol {
 PartialPages find_partial_pages(const FileTree& tree, InodeId inode_id, std::uint64_t offset,
                                 std::uint64_t end) {
   PartialPages result{inode_id};
-  const Inode* inode = tree.get_inherited_page_count() == 0 ? nullptr : tree.find_inode(inode_id);
-  if (inode == nullptr || offset >= end) {
+  if (tree.get_inherited_page_count() == 0 || offset >= end) {
+    return result;
+  }
+  const Inode* inode = tree.find_inode(inode_id);
+  if (inode == nullptr) {
+    if (!tree.is_inode_loaded(inode_id)) {
+      result.pages = {offset / kPageSize, (end - 1) / kPageSize};
+    }
     return result;
   }
   for (const std::uint64_t page : {offset / kPageSize, (end - 1) / kPageSize}) {
@@ -26,35 +32,52 @@ PartialPages find_partial_pages(const FileTree& tree, InodeId inode_id, std::uin
 }
 
 void ChangeQueue::add_call(const PartialPages& partial_pages, FileCallback<void> call) {
-  // The extra count keeps `entry` in the queue if a read fails inside the loop.
-  Call& entry = calls_.emplace_back(
-      Call{std::move(call), partial_pages.inode_id, partial_pages.pages.size() + 1});
-  for (const std::uint64_t page : partial_pages.pages) {
-    mark_rare_branch("fs.change_waits_for_inherited_page");
-    read_inherited_bytes(channel_, writer_.get_tree().get_inode(entry.inode_id),
-                         {entry.inode_id, page * kPageSize, kPageSize},
-                         [this, &entry, page](const Result<Bytes>& data) {
-                           if (data) {
-                             entry.pages.emplace_back(page,
-                                                      std::vector(data->begin(), data->end()));
-                           } else {
-                             entry.result = tl::unexpected(get_file_errno(data.error()));
-                           }
-                           --entry.pending_count;
-                           run_ready_calls();
-                         })(Bytes());
+  Call& entry = calls_.emplace_back(Call{std::move(call), partial_pages.inode_id, 1});
+  const FileTree& tree = writer_.get_tree();
+  tree.retry_access(
+      [&tree, partial_pages] {
+        std::ignore = partial_pages.pages.empty() || tree.find_inode(partial_pages.inode_id);
+      },
+      [this, &entry, partial_pages](const Result<void>& result) {
+        if (result) {
+          read_pages(entry, partial_pages);
+        }
+        finish_wait(entry, result);
+      });
+}
+
+void ChangeQueue::finish_wait(Call& entry, const Result<void>& result) {
+  if (!result) {
+    channel_.record_error(result.error());
+    entry.result = tl::unexpected(get_file_errno(result.error()));
   }
   --entry.pending_count;
   run_ready_calls();
 }
 
+// The count of the caller keeps `entry` in the queue if a read fails inside the loop.
+void ChangeQueue::read_pages(Call& entry, const PartialPages& partial_pages) {
+  for (const std::uint64_t page : partial_pages.pages) {
+    const Inode* inode = writer_.get_tree().find_inode(entry.inode_id);
+    if (inode == nullptr || inode->pages.count_inherited({page, page + 1}) == 0) {
+      continue;
+    }
+    mark_rare_branch("fs.change_waits_for_inherited_page");
+    ++entry.pending_count;
+    read_inherited_bytes(channel_, *inode, {entry.inode_id, page * kPageSize, kPageSize},
+                         [this, &entry, page](const Result<Bytes>& data) {
+                           if (data) {
+                             entry.pages.emplace_back(page,
+                                                      std::vector(data->begin(), data->end()));
+                           }
+                           finish_wait(entry, data.map([](Bytes) {}));
+                         })(Bytes());
+  }
+}
+
 void ChangeQueue::retry_call(FileCallback<void> call) {
   Call& entry = calls_.emplace_front(Call{.run = std::move(call), .pending_count = 1});
-  writer_.await_orphan_check([this, &entry](const Result<void>& result) {
-    entry.result = result.map_error([](const Error& error) { return get_file_errno(error); });
-    --entry.pending_count;
-    run_ready_calls();
-  });
+  writer_.await_retry([this, &entry](const Result<void>& result) { finish_wait(entry, result); });
 }
 
 void ChangeQueue::run_ready_calls() {

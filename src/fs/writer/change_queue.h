@@ -1,5 +1,5 @@
-// Keeps a writer's calls in order while one of them waits for an inherited page, or for the space
-// of an orphan.
+// Keeps a writer's calls in order while one of them waits for an inherited page or inode, or for
+// the space of an orphan.
 //
 // A replica fills the rest of a partly written page with zeros. So before a change writes part of
 // an inherited page, the whole page is copied into the clone, which takes a read of its layer. The
@@ -23,7 +23,7 @@ struct PartialPages {
 };
 
 // Returns the inherited pages in which a change of the bytes [offset, end) of a file leaves some of
-// its bytes as they are.
+// its bytes as they are. For an inode that is not loaded, returns the first and the last page.
 PartialPages find_partial_pages(const FileTree& tree, InodeId inode_id, std::uint64_t offset,
                                 std::uint64_t end);
 
@@ -49,6 +49,8 @@ class ChangeQueue {
     std::vector<std::pair<std::uint64_t, std::vector<std::byte>>> pages;  // By page number.
   };
 
+  void read_pages(Call& entry, const PartialPages& partial_pages);
+  void finish_wait(Call& entry, const Result<void>& result);
   void run_ready_calls();
 
   VolumeChannel& channel_;

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "fs/format/frame_compression.h"
+#include "fs/index/index_encoder.h"
 
 namespace ramvol {
 namespace {
@@ -32,7 +33,24 @@ bool Checkpointer::is_costly_to_load(std::uint64_t change_bytes) const {
          state_.tree.get_metadata_bytes() / 8 + options_.checkpoint_interval_bytes / 4;
 }
 
+bool Checkpointer::needs_index() const {
+  return state_.tree.get_index_base() != nullptr ||
+         state_.tree.get_named_size().metadata_bytes >= options_.min_indexed_metadata_bytes;
+}
+
+// The margin is for the changes that do not ask first: deletions of orphans, and copies of the
+// inherited pages that a change overwrites in part.
+bool Checkpointer::needs_whole_tree(SpaceBudget budget, std::uint64_t frame_bytes) const {
+  constexpr std::int64_t kMarginPages = 4;
+  budget.metadata_bytes = state_.tree.get_metadata_bytes() + frame_bytes;
+  return !state_.tree.is_whole() && count_spare_pages(budget, frame_bytes) < kMarginPages;
+}
+
 void Checkpointer::prepare_change(const SpaceBudget& budget, std::uint64_t frame_bytes) {
+  if (has_index_) {
+    discard_retired_journal();
+  }
+
   // A checkpoint that has overlapped changes is larger than the tree, so a second one may follow.
   for (int count = encoder_ ? 2 : 1; count > 0 && count_spare_pages(budget, frame_bytes) < 0;
        --count) {
@@ -45,7 +63,7 @@ void Checkpointer::prepare_change(const SpaceBudget& budget, std::uint64_t frame
       (state_.journal_bytes > tree_bytes + tree_bytes / 8 + kPageSize && is_low_on_space(budget))) {
     start_checkpoint();
   }
-  if (options_.may_publish && state_.superblock.inherits_checkpoint() &&
+  if (options_.may_publish && state_.superblock.inherits_checkpoint() && !needs_index() &&
       is_costly_to_load(state_.inherited_change_bytes + state_.journal_bytes)) {
     start_checkpoint();
   }
@@ -99,7 +117,10 @@ bool Checkpointer::poll() {
 }
 
 void Checkpointer::start_checkpoint() {
-  if (!encoder_) {
+  if (!state_.tree.is_whole()) {
+    tree_loader_.start_loading();
+  }
+  if (!encoder_ && state_.tree.is_whole()) {
     mark_rare_branch("fs.checkpoint");
     discard_retired_journal();
     written_bytes_ = 0;
@@ -114,19 +135,84 @@ void Checkpointer::complete_checkpoint() {
   }
 }
 
-// The wait is in proportion to the changes of this job, never to the inherited tree alone.
-void Checkpointer::prepare_publishing() {
+// The wait is in proportion to the changes of this job, never to the inherited tree alone. No mount
+// of this release loads a journal that has an index, so then only its memory matters.
+void Checkpointer::prepare_publishing(std::function<void()> callback) {
   const std::uint64_t change_bytes =
       state_.journal_bytes - state_.superblock.get_min_journal_bytes();
-  if (is_costly_to_load(change_bytes)) {
-    mark_rare_branch("fs.publishing_waits_for_checkpoint");
-    complete_checkpoint();
-  } else if (encoder_) {
+  if (!is_costly_to_load(change_bytes) ||
+      (needs_index() && change_bytes <= state_.tree.get_page_count() * kPageSize / 4)) {
+    abandon_checkpoint();
+    callback();
+    return;
+  }
+  mark_rare_branch("fs.publishing_waits_for_checkpoint");
+  await_whole_tree([this, callback = std::move(callback)](const Result<void>& result) {
+    if (result) {
+      complete_checkpoint();
+    }
+    abandon_checkpoint();
+    callback();
+  });
+}
+
+void Checkpointer::abandon_checkpoint() {
+  if (encoder_) {
     encoder_.reset();
     buffer_ = {};
     retired_pages_.end = count_pages(written_bytes_);
   }
   discard_retired_journal();
+}
+
+// A volume with its own checkpoint can lose its layers at the seal, so its index refers to none.
+void Checkpointer::write_index(std::function<void()> callback) {
+  if (!needs_index()) {
+    callback();
+    return;
+  }
+  const auto stream = std::make_shared<std::vector<std::byte>>();
+  state_.tree.retry_access(
+      [this, stream] {
+        *stream =
+            encode_index(state_.tree, {.epoch = state_.superblock.epoch,
+                                       .journal_bytes = state_.journal_bytes,
+                                       .extends_base = state_.superblock.inherits_checkpoint(),
+                                       .node_bytes = options_.index_node_bytes});
+      },
+      [this, stream, callback = std::move(callback)](const Result<void>& result) {
+        if (result && !stream->empty()) {
+          store_index(*stream);
+        }
+        callback();
+      });
+}
+
+// The index takes the space of the next checkpoint.
+void Checkpointer::store_index(Bytes stream) {
+  const SpaceBudget budget{
+      .total_pages = channel_.get_info().size_bytes / kPageSize,
+      .data_pages = state_.tree.get_page_count() - state_.tree.get_inherited_page_count(),
+      .metadata_bytes = stream.size()};
+  if (budget.count_spare_pages(state_.journal_bytes) < 0) {
+    return;
+  }
+  mark_rare_branch("fs.writes_index");
+  abandon_checkpoint();
+  write_unused_stream(sizeof(IndexHeader), stream.subspan(sizeof(IndexHeader)));
+  write_unused_stream(0, stream.first(sizeof(IndexHeader)));
+  retired_pages_ = {0, count_pages(stream.size())};
+  has_index_ = true;
+}
+
+void Checkpointer::write_unused_stream(std::uint64_t offset, Bytes data) {
+  const std::uint64_t stream_id = get_journal_stream_id(state_.superblock.epoch + 1);
+  while (!data.empty()) {
+    const Bytes part = data.first(std::min(kMaxTransferBytes, data.size()));
+    pipeline_.add_change({{make_stream_write(stream_id, offset, part)}});
+    offset += part.size();
+    data = data.subspan(part.size());
+  }
 }
 
 // Short frames would exceed the allowance of SpaceBudget for frame headers.
@@ -135,18 +221,13 @@ void Checkpointer::write_slice(std::uint64_t byte_count) {
   if (!is_complete && buffer_.get_size() < kMaxJournalFrameBytes / 2) {
     return;
   }
-  const std::uint64_t stream_id = get_journal_stream_id(state_.superblock.epoch + 1);
   Bytes frames = buffer_.finish_frames();
   std::vector<std::byte> compressed_frames;
   if (options_.may_publish) {
     frames = compressed_frames = compress_frames(frames);
   }
-  while (!frames.empty()) {
-    const Bytes part = frames.first(std::min(kMaxTransferBytes, frames.size()));
-    pipeline_.add_change({{make_stream_write(stream_id, written_bytes_, part)}});
-    written_bytes_ += part.size();
-    frames = frames.subspan(part.size());
-  }
+  write_unused_stream(written_bytes_, frames);
+  written_bytes_ += frames.size();
   buffer_ = {};
   if (is_complete) {
     encoder_.reset();
@@ -185,6 +266,7 @@ void Checkpointer::switch_epoch() {
 }
 
 void Checkpointer::discard_retired_journal() {
+  has_index_ = false;
   if (const std::uint64_t end_page = std::exchange(retired_pages_, {}).end; end_page > 0) {
     pipeline_.add_change(
         {{make_stream_discard(get_journal_stream_id(state_.superblock.epoch + 1), {0, end_page})}});

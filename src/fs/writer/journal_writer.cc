@@ -52,7 +52,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       contents_cache_(options.cache_bytes),
       pipeline_(channel, contents_cache_, barrier_, state_.log_index),
       data_reader_(channel, pipeline_, contents_cache_),
-      checkpointer_(state_, pipeline_, options, [this] { update_usage_record(); }),
+      checkpointer_(channel, state_, pipeline_, options, [this] { update_usage_record(); }),
       orphans_(state_.tree, options, orphan_readers_, channel.get_volume().estimate_volume_time()) {
   // A clone's parent may never have been written either.
   InodeAttributes root = get_tree().get_inode(kRootInodeId).attributes;
@@ -161,6 +161,13 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
                               delete_oldest_orphan(transaction.inode_id);) {
     ++count;
   }
+  if (checkpointer_.needs_whole_tree(
+          get_budget_after(transaction),
+          transaction.encoder.get_size() + transaction.added_split_bytes)) {
+    mark_rare_branch("fs.change_waits_for_whole_tree");
+    awaits_whole_tree_ = true;
+    return tl::unexpected(EAGAIN);
+  }
   if (transaction.names_inode) {
     orphans_.remove_unnamed_file(transaction.inode_id);
   }
@@ -181,6 +188,16 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
   }
   has_changes_ |= transaction.encoder.get_size() > 0;
   return {};
+}
+
+void JournalWriter::await_retry(Callback<void> callback) {
+  if (std::exchange(awaits_whole_tree_, false)) {
+    checkpointer_.await_whole_tree(std::move(callback));
+  } else if (get_tree().has_failed_access()) {
+    get_tree().await_index(std::move(callback));
+  } else {
+    orphan_readers_.await_check(std::move(callback));
+  }
 }
 
 void JournalWriter::copy_inherited_pages(const Extent& range, Bytes data) {
@@ -403,7 +420,7 @@ void JournalWriter::delete_orphan(InodeId inode_id) {
 }
 
 Time JournalWriter::delete_excess_orphans() {
-  if (orphans_.get_excess_time() == kNever || failure_) {
+  if (orphans_.get_excess_time() == kNever || failure_ || checkpointer_.has_index()) {
     return kNever;
   }
   const Time now = channel_.get_time();

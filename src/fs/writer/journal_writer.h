@@ -26,14 +26,13 @@ class JournalWriter {
   void fail_writer(Error error);
 
   // Fails with ENOSPC, or with EAGAIN if that depends on the files that readers have had open since
-  // `call_time`. It then applies nothing of `transaction`.
+  // `call_time`, or if the whole tree must be loaded first. It then applies nothing of
+  // `transaction`.
   FileResult<void> commit_transaction(Transaction& transaction, Time call_time);
   // Returns a directory other than its subject from which the last transaction took a name, or 0.
   [[nodiscard]] InodeId get_displaced_directory_id() const { return displaced_directory_id_; }
-  // For a retry after EAGAIN.
-  void await_orphan_check(Callback<void> callback) {
-    orphan_readers_.await_check(std::move(callback));
-  }
+  // For a retry after EAGAIN, or after a failed access of the tree.
+  void await_retry(Callback<void> callback);
 
   // `data` is what the layers hold of `range`, which starts at a page and ends at one or at the end
   // of the file. Stores the pages that are still inherited in the clone. No caller sees a change.
@@ -129,6 +128,7 @@ class JournalWriter {
   std::optional<UsageRecord> usage_record_;  // The last one that this writer has written.
   std::optional<Error> failure_;
   bool has_changes_ = false;
+  bool awaits_whole_tree_ = false;       // The cause of the last EAGAIN.
   std::uint64_t deferred_sequence_ = 0;  // The last batch with a deferred change.
   Time send_time_ = kNever;              // Of the deferred changes.
 };

@@ -19,7 +19,8 @@ Result<std::unique_ptr<MountBackend>> ReaderMount::create(const MountContext& co
   RAMVOL_RETURN_IF_ERROR(watchdog);
   auto file_system = std::make_unique<FileSystem>(
       context.volume,
-      FileSystemOptions{.get_time = [&loop = context.loop] { return loop.get_time(); }});
+      FileSystemOptions{.get_time = [&loop = context.loop] { return loop.get_time(); },
+                        .reads_index = true});
   RAMVOL_RETURN_IF_ERROR(run_until_complete(context.loop, [&](Callback<void> callback) {
     file_system->load_metadata(std::move(callback));
   }));

@@ -11,6 +11,7 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
   FileSystemOptions file_system_options{
       .get_time = [this] { return loop.get_time(); },
       .get_wall_time = [this] { return clock_.get_time(); },
+      .reads_index = true,
       .mode = options.mode,
       .get_inode_use = [this](InodeId inode_id) { return get_inode_use(inode_id); },
       .update_inode_uses =

@@ -83,7 +83,8 @@ class ModelRun {
       volume_->layers.clear();
     }
     volume_->is_sealed = true;
-    const TreeContents parent_contents = TestMount(*volume_, false).read_tree();
+    const TreeContents parent_contents =
+        TestMount(*volume_, false, {.reads_index = true}).read_tree();
     reader_.reset();
     volume_ = MemoryVolume::create_clone(volume_);
     max_layer_count = std::max(max_layer_count, volume_->layers.size());
@@ -99,12 +100,15 @@ class ModelRun {
     may_publish_ = has_clones_ && random_() % 4 != 0;
     writer_ = std::make_unique<TestMount>(
         *volume_, true,
-        FileSystemOptions{.cache_bytes = 30'000,
+        FileSystemOptions{.reads_index = true,
+                          .cache_bytes = 30'000,
                           .max_old_orphan_count = 2,
                           .checkpoint_interval_bytes = 4000,
                           .checkpoint_slice_bytes = 200,
                           .may_publish = may_publish_,
-                          .flattening_bounds = {.layer_count = 3, .start_delay = 0s}});
+                          .flattening_bounds = {.layer_count = 3, .start_delay = 0s},
+                          .min_indexed_metadata_bytes = 0,
+                          .index_node_bytes = 64});
     volume_->run_until_idle();
     const TreeContents contents = writer_->read_tree();
     while (history_.size() > visible_index_ + 1 && !is_state_on_volume(history_.back(), contents)) {

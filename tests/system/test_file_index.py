@@ -1,0 +1,97 @@
+"""Mounts that read their metadata on demand from the index of a sealed volume."""
+
+import os
+import subprocess
+
+import psutil
+import pytest
+
+from harness.files import describe_tree, requires_root
+from harness.front_ends import mount_volume
+from harness.releases import requires_releases, use_released_program
+from test_file_handles import encode_handle, open_handle
+
+# Each script builds on the tree of the one before it. The first makes it too large for one read.
+SCRIPTS = (
+    """for name in a b c d; do mkdir -p $name/sub; (cd $name; seq 3000 | xargs touch); done
+    echo first >a/1; echo linked >b/sub/file; ln b/sub/file d/link; ln -s a/1 symlink""",
+    "echo second >>a/1; mv b d/sub/moved; rm c/1*; mkdir e; mv a/2999 e/renamed",
+    "echo third >>d/link; rm -r c; mv d/sub e/sub; mv a/5 a/6; chmod 700 e/sub/moved",
+)
+
+
+def run_script(cluster, script, *options):
+    directory = cluster.make_path("cache")
+    cluster.run("run", "--cache", f"key:{directory}", "--size", "64MiB", *options, "--",
+                "sh", "-ec", f"cd $0; {script}", directory)
+
+
+def get_version_name(cluster):
+    return cluster.run_json("cache", "list")[0]["volume"]
+
+
+def describe_children(path):
+    return describe_tree(path)[-1]
+
+
+def test_versions_of_a_cache_match_a_local_directory(cluster, tmp_path):
+    for script in SCRIPTS:
+        run_script(cluster, script)
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+    cluster.run("volume", "clone", get_version_name(cluster), "clone")
+    with mount_volume(cluster, get_version_name(cluster), "--read-only") as mount:
+        assert describe_children(mount.path) == describe_children(tmp_path)
+    for script in ("mv e/sub/moved/sub top; echo fourth >>top/file", "rm a/7*"):
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+        with mount_volume(cluster, "clone", "--async") as mount:
+            subprocess.run(["sh", "-ec", script], cwd=mount.path, check=True)
+    with mount_volume(cluster, "clone", "--async") as mount:
+        assert describe_children(mount.path) == describe_children(tmp_path)
+
+
+@requires_root
+@pytest.mark.parametrize("options", [("--read-only",), ("--async",)], ids="".join)
+def test_handle_opens_an_inode_that_is_not_loaded(cluster, options):
+    run_script(cluster, SCRIPTS[0])
+    name = get_version_name(cluster)
+    with mount_volume(cluster, name, "--read-only") as mount:
+        directory, file = (encode_handle(mount.path / path) for path in ("b/sub", "b/sub/file"))
+    if "--async" in options:
+        cluster.run("volume", "clone", name, name := "clone")
+    with mount_volume(cluster, name, *options) as mount:
+        with open_handle(mount, file) as descriptor:
+            assert os.read(descriptor, 100) == b"linked\n"
+        with open_handle(mount, directory) as descriptor:
+            assert os.readlink(f"/proc/self/fd/{descriptor}") == f"{mount.path}/b/sub"
+
+
+@pytest.mark.parametrize("origin", ["cache"])
+def test_memory_of_a_mount_does_not_grow_with_the_tree(cluster, origin):
+    """The whole tree takes 25 MiB, because each name is long and is stored twice."""
+    def measure_mount_bytes(file_count):
+        name, directory = f"files-{file_count}", cluster.make_path("files")
+        script = f"cd {directory}; seq -f %0250g {file_count} | xargs touch"
+        if origin == "cache":
+            run_script(cluster, script.partition(";")[2])
+            name = get_version_name(cluster)
+        else:
+            cluster.run("run", "--volume", f"{name}:{directory}", "--size", "64MiB", "--async",
+                        *["--seal"] * (origin == "run --seal"), "--", "sh", "-ec", script)
+        if origin == "volume seal":
+            cluster.run("volume", "seal", name)
+        with mount_volume(cluster, name, "--read-only") as mount:
+            assert (mount.path / f"{1:0250}").is_file()
+            return psutil.Process(mount.process.pid).memory_info().rss
+
+    assert -measure_mount_bytes(1) + measure_mount_bytes(25_000) < 10 << 20
+
+
+@requires_releases
+def test_previous_release_reads_and_extends_a_cache_with_an_index(cluster, tmp_path):
+    released = use_released_program(cluster)
+    for program, script in zip((cluster, released, cluster), SCRIPTS):
+        run_script(program, script)
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+    for program in (released, cluster):
+        with mount_volume(program, get_version_name(cluster), "--read-only") as mount:
+            assert describe_children(mount.path) == describe_children(tmp_path)
