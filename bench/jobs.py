@@ -23,6 +23,7 @@ from suite.glusterfs import GlusterFs
 from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT, WHOLE_JOBS, remove_clean_up
 from suite.job_runner import Runner
 from suite.job_table import format_job
+from suite.metadata_cases import METADATA_CASES
 from suite.network import REPLICA_COUNT, Network
 from suite.ramvol_storage import Ramvol
 from suite.samples import Recorder, Systems, bind_new_stack
@@ -32,7 +33,8 @@ from suite.toolchain_jobs import TOOLCHAIN_JOBS, install_toolchains
 
 DEFAULT_CPU_COUNT = 4
 JOBS = BASIC_JOBS | TOOLCHAIN_JOBS
-JOB_NAMES = (*JOBS, *CACHE_CASES)
+ALL_CACHE_CASES = CACHE_CASES | METADATA_CASES
+JOB_NAMES = (*JOBS, *ALL_CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 
 
@@ -62,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--files", type=parse_count, default=FULL_FILE_COUNT,
         help="files in the tree of the read jobs; scales the whole jobs too (default: %(default)s)")
     add("--cache-files", type=parse_count, default=50_000,
-        help="files of 20 KB on average in the cache of the cache jobs (default: %(default)s)")
+        help="files in the cache of the cache jobs (default: %(default)s)")
     add("--round-trip-us", type=int, default=1500,
         help="the emulated round trip between hosts; with 0, all servers use loopback and the "
              "job's CPUs (default: %(default)s)")
@@ -129,7 +131,7 @@ def start_storage(arguments: argparse.Namespace, stack: contextlib.ExitStack,
         "glusterfs": functools.partial(GlusterFs, stack, network),
         "cephfs": lambda: Ceph(stack, network).create_file_system(),
         **{name: functools.partial(Ramvol, stack, network, directory, index, not arguments.no_root,
-                                   has_clones=not CACHE_CASES.keys().isdisjoint(arguments.jobs))
+                                   has_clones=bool(ALL_CACHE_CASES.keys() & arguments.jobs))
            for index, (name, directory) in enumerate(arguments.builds.items())},
     }
     network.start_tcp_servers(stack)
@@ -172,7 +174,8 @@ def run_jobs(arguments: argparse.Namespace, stack: contextlib.ExitStack,
     cache_settings = CacheSettings(network, clients, arguments.cache_files)
     for name in arguments.jobs:
         recorder.run_case(name, functools.partial(prepare_job, arguments, runner, storage, name)
-                          if name in JOBS else functools.partial(CACHE_CASES[name], cache_settings))
+                          if name in JOBS
+                          else functools.partial(ALL_CACHE_CASES[name], cache_settings))
         if results := recorder.results.get(name):
             table = format_job(results) if name in JOBS else format_cache_case(results)
             print(f"## {name}\n\n{table}\n", flush=True)
