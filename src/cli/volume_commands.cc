@@ -8,6 +8,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/summary_json.h"
+#include "cli/volume_indexer.h"
 #include "control/limits.h"
 #include "control/state_names.h"
 
@@ -147,8 +148,9 @@ Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options
   RAMVOL_RETURN_IF_ERROR(client);
   const auto route = client->find_route(options.volume_name);
   RAMVOL_RETURN_IF_ERROR(route);
-  RAMVOL_RETURN_IF_ERROR(
-      client->call_data<void>(&DataClient::seal_volume, *route, options.busy_timeout));
+  const auto busy_timeout = index_volume(client->get_stack(), *route, options.busy_timeout);
+  RAMVOL_RETURN_IF_ERROR(busy_timeout);
+  RAMVOL_RETURN_IF_ERROR(client->call_data<void>(&DataClient::seal_volume, *route, *busy_timeout));
   client->get_stack().report_seal(options.volume_name);
   print_result(context, {{"name", options.volume_name}, {"sealed", true}},
                "Sealed volume " + options.volume_name);

@@ -331,14 +331,8 @@ void FileSystem::finish_clone(const Callback<CloneSummary>& callback) {
   });
 }
 
-// The other changes are sent first, so that they travel while the index is encoded. That also
-// deletes the orphans that await_changes() would, which must precede the index.
 void FileSystem::write_index(const Callback<void>& callback) {
-  await_tree([=, this] {
-    writer_->await_changes([](const Result<void>& /*result*/) {});
-    const auto finish = [=, this] { await_changes(callback); };
-    check_failure() ? writer_->get_checkpointer().write_index(finish) : finish();
-  });
+  await_tree([=, this] { writer_->write_index([=, this] { await_changes(callback); }); });
 }
 
 Callback<void> FileSystem::add_failure_check(Callback<void> callback) {

@@ -65,7 +65,7 @@ def test_handle_opens_an_inode_that_is_not_loaded(cluster, options):
             assert os.readlink(f"/proc/self/fd/{descriptor}") == f"{mount.path}/b/sub"
 
 
-@pytest.mark.parametrize("origin", ["cache"])
+@pytest.mark.parametrize("origin", ["cache", "volume seal"])
 def test_memory_of_a_mount_does_not_grow_with_the_tree(cluster, origin):
     """The whole tree takes 25 MiB, because each name is long and is stored twice."""
     def measure_mount_bytes(file_count):

@@ -455,6 +455,19 @@ void JournalWriter::delete_orphans(bool keeps_recent_orphans) {
   }
 }
 
+// The other changes are sent first, so that they travel while the index is encoded. This can be the
+// only work of a writer, and a usage record counts only if it is from the last one.
+void JournalWriter::write_index(std::function<void()> callback) {
+  if (!check_failure()) {
+    callback();
+    return;
+  }
+  delete_private_orphans();
+  update_usage_record();
+  pipeline_.send_all_batches();
+  checkpointer_.write_index(std::move(callback));
+}
+
 void JournalWriter::await_changes(Callback<void> callback) {
   delete_private_orphans();
   pipeline_.await_batch(pipeline_.get_last_sequence(), std::move(callback));

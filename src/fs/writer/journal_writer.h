@@ -43,6 +43,9 @@ class JournalWriter {
   // See OrphanQueue::take_closed_orphans().
   void delete_orphans(bool keeps_recent_orphans);
 
+  // See Checkpointer::write_index(). Does nothing if the writer has ended.
+  void write_index(std::function<void()> callback);
+
   // Calls `callback` once all transactions so far are acknowledged.
   void await_changes(Callback<void> callback);
   // For the transaction that commit_transaction() has just applied. A later batch, such as one that
