@@ -72,8 +72,7 @@ struct FileSystemOptions {
   // The volume can become a version of a cache, so the writer keeps the cost of its layers bounded.
   bool may_publish = false;
   FlatteningBounds flattening_bounds;
-  // A tree with less metadata gets no index, since its journal loads in as few round trips.
-  std::uint64_t min_indexed_metadata_bytes = 64 * kKiB;
+  std::uint64_t min_indexed_metadata_bytes = kMinIndexedMetadataBytes;
   std::size_t index_node_bytes = kDefaultIndexNodeBytes;
 };
 

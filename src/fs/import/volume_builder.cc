@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "fs/format/checkpoint_encoder.h"
+#include "fs/index/index_encoder.h"
 #include "fs/writer/space_budget.h"
 
 namespace ramvol {
@@ -219,7 +220,25 @@ Result<void> VolumeBuilder::finish_volume() {
   }
   const Superblock superblock = make_superblock(format_version_, kEpoch, checkpoint_bytes);
   RAMVOL_RETURN_IF_ERROR(write_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock)));
+  RAMVOL_RETURN_IF_ERROR(write_index(superblock));
   return flush_batch();
+}
+
+// It must follow the superblock, since an empty file system has its journal in the same stream.
+Result<void> VolumeBuilder::write_index(const Superblock& superblock) {
+  if (tree_.get_metadata_bytes() < kMinIndexedMetadataBytes) {
+    return {};
+  }
+  const std::vector<std::byte> index = encode_index(
+      tree_, {.epoch = superblock.epoch, .journal_bytes = superblock.checkpoint_bytes});
+  const SpaceBudget budget{total_pages_, tree_.get_page_count(), index.size()};
+  if (index.empty() || budget.count_spare_pages(superblock.checkpoint_bytes) < 0) {
+    return {};
+  }
+  const std::uint64_t stream_id = get_index_stream_id(superblock.epoch);
+  RAMVOL_RETURN_IF_ERROR(
+      write_bytes(stream_id, sizeof(IndexHeader), Bytes(index).subspan(sizeof(IndexHeader))));
+  return write_bytes(stream_id, 0, Bytes(index).first(sizeof(IndexHeader)));
 }
 
 }  // namespace ramvol

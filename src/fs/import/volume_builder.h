@@ -96,6 +96,8 @@ class VolumeBuilder {
   Result<void> prepare_batch();
   Result<void> write_stream(const Extent& extent, const DataReader& read_data);
   Result<void> write_bytes(std::uint64_t stream_id, std::uint64_t offset, Bytes bytes);
+  // Does nothing for a small tree, or if the index does not fit.
+  Result<void> write_index(const Superblock& superblock);
 
   BatchSink& sink_;
   std::uint64_t total_pages_;

@@ -14,6 +14,8 @@
 
 namespace ramvol {
 
+// A tree with less metadata gets no index, since its journal loads in as few round trips.
+inline constexpr std::uint64_t kMinIndexedMetadataBytes = 64 * kKiB;
 inline constexpr std::size_t kDefaultIndexNodeBytes = 16 * kKiB;  // Before compression.
 inline constexpr std::size_t kMaxIndexNodeBytes = 48 * kKiB;      // Before and after it.
 inline constexpr std::size_t kMaxIndexValueBytes = 8 * kKiB;

@@ -24,7 +24,7 @@ struct JournalState {
 class JournalReader {
  public:
   // See FileSystemOptions::reads_index.
-  JournalReader(VolumeChannel& channel, bool reads_index)
+  explicit JournalReader(VolumeChannel& channel, bool reads_index = false)
       : channel_(channel), reads_index_(reads_index) {}
 
   // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
