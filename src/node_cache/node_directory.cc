@@ -20,28 +20,13 @@ std::uint64_t compute_volume_hash(VolumeId volume_id) {
   return combine_hash(0, get_value(volume_id));
 }
 
-// Keeps the node with the highest rank for one chunk.
-class RendezvousChoice {
- public:
-  explicit RendezvousChoice(const ChunkKey& key)
-      : chunk_hash_(combine_hash(combine_hash(compute_volume_hash(key.volume_id), key.stream_id),
-                                 key.chunk_index / node_cache_tuning::kChunksPerOwner)) {}
+std::uint64_t compute_stream_hash(const ChunkKey& key) {
+  return combine_hash(compute_volume_hash(key.volume_id), key.stream_id);
+}
 
-  void add_candidate(const NodeEntry& entry, NodeDirectory::NodePredicate is_excluded) {
-    const std::uint64_t rank = combine_hash(chunk_hash_, entry.incarnation.low);
-    if (rank >= best_rank_ && !is_excluded(entry.incarnation)) {
-      best_rank_ = rank;
-      best_entry_ = &entry;
-    }
-  }
-
-  [[nodiscard]] const NodeEntry* get_best_entry() const { return best_entry_; }
-
- private:
-  std::uint64_t chunk_hash_;
-  std::uint64_t best_rank_ = 0;
-  const NodeEntry* best_entry_ = nullptr;
-};
+std::uint64_t get_range_index(const ChunkKey& key) {
+  return key.chunk_index / node_cache_tuning::kChunksPerOwner;
+}
 
 }  // namespace
 
@@ -111,22 +96,31 @@ const NodeEntry* NodeDirectory::select_owner(const ChunkKey& key, CacheTier tier
   if (owners == owners_by_cell_.end()) {
     return nullptr;
   }
-  RendezvousChoice choice(key);
-  for (const NodeEntry& owner : owners->second) {
-    choice.add_candidate(owner, is_excluded);
-  }
-  return choice.get_best_entry();
-}
-
-const NodeEntry* NodeDirectory::select_replica(const ChunkKey& key, const ReplicaNodes& nodes,
-                                               NodePredicate is_excluded) const {
-  RendezvousChoice choice(key);
-  for (const Incarnation node : nodes) {
-    if (const NodeEntry* entry = find_entry(node)) {
-      choice.add_candidate(*entry, is_excluded);
+  const std::uint64_t range_hash = combine_hash(compute_stream_hash(key), get_range_index(key));
+  const NodeEntry* best_owner = nullptr;
+  for (std::uint64_t best_rank = 0; const NodeEntry& owner : owners->second) {
+    const std::uint64_t rank = combine_hash(range_hash, owner.incarnation.low);
+    if (rank >= best_rank && !is_excluded(owner.incarnation)) {
+      best_rank = rank;
+      best_owner = &owner;
     }
   }
-  return choice.get_best_entry();
+  return best_owner;
+}
+
+// The replicas take turns along a stream, which divides a few large files more evenly than a hash.
+const NodeEntry* NodeDirectory::select_replica(const ChunkKey& key, const ReplicaNodes& nodes,
+                                               NodePredicate is_excluded) const {
+  std::array<const NodeEntry*, ReplicaNodes().size()> replicas{};
+  std::size_t replica_count = 0;
+  for (const Incarnation node : nodes) {
+    if (const NodeEntry* entry = find_entry(node); entry != nullptr && !is_excluded(node)) {
+      replicas[replica_count++] = entry;
+    }
+  }
+  return replica_count > 0
+             ? replicas[(compute_stream_hash(key) + get_range_index(key)) % replica_count]
+             : nullptr;
 }
 
 }  // namespace ramvol

@@ -1,5 +1,5 @@
 // This node's copy of the root's list of nodes, and the choice of the nodes that serve a chunk.
-// All choices use rendezvous hashing, so nodes with slightly different lists agree on most of them.
+// Owners come from rendezvous hashing, so nodes with slightly different lists agree on most.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

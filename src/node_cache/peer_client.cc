@@ -55,18 +55,16 @@ void PeerClient::handle_link_frame(Incarnation node, const Frame& frame) {
   }
 }
 
-// A closed link opens again at once after a warm restart, and is silent otherwise.
+// A closed link opens again at once after a warm restart. A refusal is reported only once, so it
+// counts also for a node without open requests.
 void PeerClient::handle_link_event(Incarnation node, LinkEvent event) {
-  const auto peer = peers_.find(node);
-  if (peer == peers_.end()) {
-    return;
-  }
+  Peer& peer = peers_[node];
   if (event == LinkEvent::kOpened) {
-    for (const auto& [request_id, open_request] : peer->second.requests) {
-      transmit_request(peer->second, open_request);
+    for (const auto& [request_id, open_request] : peer.requests) {
+      transmit_request(peer, open_request);
     }
   } else if (event != LinkEvent::kClosed) {
-    bypass_peer(peer->second);
+    bypass_peer(peer);
   }
 }
 

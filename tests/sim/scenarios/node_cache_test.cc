@@ -178,8 +178,9 @@ TEST_F(NodeCacheOwners, AreBypassedWhilePaused) {
 
   EXPECT_TRUE(wait_for_jobs(2s));
   EXPECT_GT(sum_counter(&Counters::bypass_count), 0);
-  // The others agree on the next owner, so they still share their fetches.
-  EXPECT_LT(sum_counter(&Counters::received_replica_bytes), 3 * stored_bytes / 2);
+  // The others agree on the next owner. So even if the home cell has no other one, each of the
+  // three cells fetches a chunk only once.
+  EXPECT_LE(sum_counter(&Counters::received_replica_bytes), 3 * stored_bytes);
   owner.resume_host();
 }
 
