@@ -17,8 +17,7 @@ Result<CloneSummary> FuseDirectory::finish() {
   if (is_cache_) {
     return mount_->stop_for_publishing();
   }
-  mount_->delete_old_orphans();
-  return mount_->stop().map([] { return CloneSummary{.is_changed = true}; });
+  return mount_->stop_for_sealing().map([] { return CloneSummary{.is_changed = true}; });
 }
 
 DirectoryActivity FuseDirectory::get_activity() const {

@@ -53,6 +53,17 @@ Result<void> Mount::stop() {
   return result;
 }
 
+Result<void> Mount::stop_for_sealing() {
+  backend_->file_system->delete_old_orphans();
+  const Result<void> result = backend_->stop().and_then([&] {
+    return run_until_complete(context_.loop, [&](const Callback<void>& callback) {
+      backend_->file_system->write_index(callback);
+    });
+  });
+  destroy_backend();
+  return result;
+}
+
 Result<CloneSummary> Mount::stop_for_publishing() {
   CloneSummary summary;
   const Result<void> result = backend_->stop().and_then([&] {

@@ -31,9 +31,8 @@ class Mount : private Poller {
   // Replaces stop() for a started writer with may_publish whose volume is to be sealed. Also waits
   // for the copy of its layers if that is required.
   Result<CloneSummary> stop_for_publishing();
-
-  // Call it before stop() if the volume is to be sealed.
-  void delete_old_orphans() { backend_->file_system->delete_old_orphans(); }
+  // The same for any other started writer. Frees old orphans, and adds the metadata index.
+  Result<void> stop_for_sealing();
 
   // Returns whether any process has a file open for writing, or a mapping of such a file. After
   // stop() it returns whether one had then.

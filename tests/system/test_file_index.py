@@ -6,7 +6,7 @@ import subprocess
 import psutil
 import pytest
 
-from harness.files import describe_tree, requires_root
+from harness.files import MIB, describe_tree, requires_root
 from harness.front_ends import mount_volume
 from harness.releases import requires_releases, use_released_program
 from test_file_handles import encode_handle, open_handle
@@ -65,25 +65,39 @@ def test_handle_opens_an_inode_that_is_not_loaded(cluster, options):
             assert os.readlink(f"/proc/self/fd/{descriptor}") == f"{mount.path}/b/sub"
 
 
-@pytest.mark.parametrize("origin", ["cache", "volume seal"])
+def create_sealed_volume(cluster, origin, script):
+    """Return the name of a volume with the files that `script` creates."""
+    if origin == "cache":
+        run_script(cluster, script)
+        return get_version_name(cluster)
+    directory = cluster.make_path("files")
+    name = directory.name
+    command = ("sh", "-ec", f"cd {directory}; {script}")
+    if origin == "volume import":
+        directory.mkdir()
+        subprocess.run(command, check=True)
+        archive = subprocess.check_output(["tar", "-C", directory, "-c", "."])
+        cluster.run("volume", "import", name, "--size", "64MiB", "--seal", input=archive)
+        return name
+    options = ("--seal",) if origin == "run --seal" else ()
+    cluster.run("run", "--volume", f"{name}:{directory}", "--size", "64MiB", "--async", *options,
+                "--", *command)
+    if origin == "volume seal":
+        cluster.run("volume", "seal", name)
+    return name
+
+
+@pytest.mark.parametrize("origin", ["cache", "run --seal", "volume seal", "volume import"])
 def test_memory_of_a_mount_does_not_grow_with_the_tree(cluster, origin):
-    """The whole tree takes 25 MiB, because each name is long and is stored twice."""
+    """The whole tree takes 20 MiB, because each name is long."""
     def measure_mount_bytes(file_count):
-        name, directory = f"files-{file_count}", cluster.make_path("files")
-        script = f"cd {directory}; seq -f %0250g {file_count} | xargs touch"
-        if origin == "cache":
-            run_script(cluster, script.partition(";")[2])
-            name = get_version_name(cluster)
-        else:
-            cluster.run("run", "--volume", f"{name}:{directory}", "--size", "64MiB", "--async",
-                        *["--seal"] * (origin == "run --seal"), "--", "sh", "-ec", script)
-        if origin == "volume seal":
-            cluster.run("volume", "seal", name)
+        name = create_sealed_volume(cluster, origin, f"seq -f %0250g {file_count} | xargs touch")
         with mount_volume(cluster, name, "--read-only") as mount:
             assert (mount.path / f"{1:0250}").is_file()
             return psutil.Process(mount.process.pid).memory_info().rss
 
-    assert -measure_mount_bytes(1) + measure_mount_bytes(25_000) < 10 << 20
+    small_bytes = measure_mount_bytes(1)
+    assert measure_mount_bytes(20_000) < small_bytes + 6 * MIB
 
 
 @requires_releases

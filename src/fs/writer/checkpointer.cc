@@ -167,10 +167,6 @@ void Checkpointer::abandon_checkpoint() {
 
 // A volume with its own checkpoint can lose its layers at the seal, so its index refers to none.
 void Checkpointer::write_index(std::function<void()> callback) {
-  if (!needs_index()) {
-    callback();
-    return;
-  }
   const auto stream = std::make_shared<std::vector<std::byte>>();
   state_.tree.retry_access(
       [this, stream] {

@@ -44,8 +44,9 @@ class Checkpointer {
   // Writes a whole checkpoint if the volume's own changes call for one, and otherwise abandons one
   // that has begun. Frees the unused journal stream.
   void prepare_publishing(std::function<void()> callback);
-  // For a volume that is about to be sealed. Adds the index to the pipeline, unless the tree is
-  // small, or the index does not fit or its base cannot be read. The next change discards it.
+  [[nodiscard]] bool needs_index() const;
+  // For a volume that is about to be sealed. Adds the index to the pipeline, unless it does not fit
+  // or its base cannot be read. The next change discards it.
   void write_index(std::function<void()> callback);
   [[nodiscard]] bool has_index() const { return has_index_; }
   [[nodiscard]] bool is_checkpointing() const { return encoder_.has_value(); }
@@ -60,7 +61,6 @@ class Checkpointer {
   // Returns the pages that the invariant leaves after a change. Negative if it would not hold.
   [[nodiscard]] std::int64_t count_spare_pages(SpaceBudget budget, std::uint64_t frame_bytes) const;
   [[nodiscard]] bool is_costly_to_load(std::uint64_t change_bytes) const;
-  [[nodiscard]] bool needs_index() const;
   void store_index(Bytes stream);
   void write_unused_stream(std::uint64_t offset, Bytes data);
   void complete_checkpoint();

@@ -458,7 +458,7 @@ void JournalWriter::delete_orphans(bool keeps_recent_orphans) {
 // The other changes are sent first, so that they travel while the index is encoded. This can be the
 // only work of a writer, and a usage record counts only if it is from the last one.
 void JournalWriter::write_index(std::function<void()> callback) {
-  if (!check_failure()) {
+  if (!check_failure() || !checkpointer_.needs_index()) {
     callback();
     return;
   }
