@@ -18,4 +18,10 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
                 "Also acknowledge all changes only at an fsync or with exit code 0");
 }
 
+void add_cache_timeout_option(CLI::App& command, Duration& timeout) {
+  add_duration_option(command, "--cache-timeout", timeout,
+                      "Use an empty local directory for a cache that has no clone after this long")
+      ->envname("RAMVOL_CACHE_TIMEOUT");
+}
+
 }  // namespace ramvol

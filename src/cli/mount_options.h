@@ -8,4 +8,7 @@ namespace ramvol {
 
 void add_mount_options(CLI::App& command, MountRequest& request);
 
+// Adds --cache-timeout, whose default is the variable RAMVOL_CACHE_TIMEOUT.
+void add_cache_timeout_option(CLI::App& command, Duration& timeout);
+
 }  // namespace ramvol

@@ -17,9 +17,8 @@ Result<void> validate_clone_source(const control::CloneSource& source) {
     return make_error(ErrorCode::kInvalidArgument, "cache_key_count={} exceeds the limit of {}",
                       source.cache_keys_size(), kMaxCacheKeyCount);
   }
-  for (const std::string& key : source.cache_keys()) {
-    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
-  }
+  RAMVOL_RETURN_IF_ERROR(
+      validate_cache_keys({source.cache_keys().begin(), source.cache_keys().end()}));
   if (!source.layer_ids().empty() &&
       (source.size_bytes() == 0 || source.layer_ids_size() > static_cast<int>(kMaxLayerCount))) {
     return make_error(ErrorCode::kInvalidArgument, "layer_count={} exceeds {}, or size_bytes is 0",
@@ -49,6 +48,21 @@ Result<void> validate_tenant_name(std::string_view name) {
 
 Result<void> validate_cache_key(std::string_view key) {
   return validate_name("cache key", key, kMaxVolumeNameLength, /*allows_slash=*/true);
+}
+
+Result<void> validate_cache_keys(const std::vector<std::string>& keys) {
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const std::string_view key = keys[index];
+    if (index == 0 && is_key_prefix(key)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "cache key \"{}\" is the key to publish, so only a later one may end in '*'",
+          absl::CHexEscape(keys[index]));
+    }
+    RAMVOL_RETURN_IF_ERROR(
+        validate_cache_key(is_key_prefix(key) ? key.substr(0, key.size() - 1) : key));
+  }
+  return {};
 }
 
 Result<void> validate_ttl(Duration ttl) {

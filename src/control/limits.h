@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/names.h"
 #include "control/control.pb.h"
@@ -46,6 +48,10 @@ Result<void> validate_tenant_name(std::string_view name);
 
 // A key follows the rule for volume names, and may also contain '/'.
 Result<void> validate_cache_key(std::string_view key);
+// A fallback key that ends in '*' stands for the keys that start with the rest of it.
+inline bool is_key_prefix(std::string_view key) { return key.ends_with('*'); }
+// Every key but the first may be a prefix.
+Result<void> validate_cache_keys(const std::vector<std::string>& keys);
 
 // Accepts zero, which means no ttl.
 Result<void> validate_ttl(Duration ttl);

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/terminal_text.h"
+#include "control/limits.h"
 #include "job/named_output.h"
 
 namespace ramvol {
@@ -36,11 +37,33 @@ bool JobCache::skip_restored_version(const Error& mount_error) {
   print_warning(
       fmt::format("the version of key={} is skipped: {}", key, format_error(mount_error)));
   // The keys before it stay, so that the root records again whether it skips the first one.
-  std::erase(request_.keys, key);
+  // A prefix could select that version again, and is safe only after the job's first key.
+  std::erase_if(request_.keys,
+                [&](const std::string& other) { return other == key || is_key_prefix(other); });
   const ErrorCode code = mount_error.code;
   has_skipped_intact_version_ |= key == result_->key && code != ErrorCode::kLost &&
                                  code != ErrorCode::kNoSpace && code != ErrorCode::kInvalidArgument;
   return true;
+}
+
+bool JobCache::may_run_without_clone(const Error& error) const {
+  return !request_.is_required &&
+         (error.code == ErrorCode::kNoQuorum || error.code == ErrorCode::kUnknownOutcome ||
+          error.code == ErrorCode::kLost || error.code == ErrorCode::kNoSpace);
+}
+
+void JobCache::delete_full_version(ClientStack& stack) {
+  if (!request_.may_write_key || result_->restored_key != result_->key) {
+    return;
+  }
+  const Result<void> result = stack.wait_for_result<void>(
+      [&](const auto& callback) { stack.get_root_client().delete_cache(result_->key, callback); });
+  if (result) {
+    warn_of_publication(fmt::format(
+        "key={} is deleted, because this job has filled its clone; the next job starts empty. Give "
+        "it a larger size=, or give its tool a lower limit",
+        result_->key));
+  }
 }
 
 void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {

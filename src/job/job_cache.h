@@ -11,10 +11,16 @@
 
 namespace ramvol {
 
+inline constexpr Duration kDefaultCacheTimeout = 2s;
+
 struct CacheRequest {
   std::vector<std::string> keys;  // In order of preference. Only the first is published.
   Duration key_ttl{};
   bool has_explicit_size = false;  // Otherwise a clone has the size of its version.
+  bool may_write_key = true;       // False with `no-save`.
+  // Otherwise the job gets an empty local directory if it has no clone after `timeout`.
+  bool is_required = false;
+  Duration timeout = kDefaultCacheTimeout;
 };
 
 struct CacheResult {
@@ -39,6 +45,13 @@ class JobCache {
   // Returns whether a version was restored. If so, prints a warning with `mount_error`, and the
   // next clone comes from another key.
   bool skip_restored_version(const Error& mount_error);
+
+  // Returns whether the job may start although the creation of its clone has failed with `error`.
+  [[nodiscard]] bool may_run_without_clone(const Error& error) const;
+
+  // For a job that has filled its clone and has not published it. Deletes the first key if the job
+  // has restored it, since every later job would otherwise fail in the same way.
+  void delete_full_version(ClientStack& stack);
 
   // Points the first key at the sealed clone, unless the job has skipped a version of that key
   // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.

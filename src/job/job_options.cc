@@ -81,10 +81,30 @@ Result<void> check_compatibility(const MountRequest& first, const MountRequest& 
     return make_error(ErrorCode::kInvalidArgument,
                       "volume={} is given twice as writable, but has one writer", name);
   }
-  if (is_within_directory(first.options.directory, second.options.directory) ||
-      is_within_directory(second.options.directory, first.options.directory)) {
-    return make_error(ErrorCode::kInvalidArgument, "the directories {} and {} overlap",
-                      first.options.directory, second.options.directory);
+  if (first.options.directory == second.options.directory) {
+    return make_error(ErrorCode::kInvalidArgument, "directory={} is given twice",
+                      first.options.directory);
+  }
+  return {};
+}
+
+// Sets the outer_directory of each request.
+Result<void> link_nested_requests(std::vector<MountRequest>& requests) {
+  for (MountRequest& inner : requests) {
+    for (MountRequest& outer : requests) {
+      const std::string& directory = outer.options.directory;
+      if (&inner == &outer || !is_within_directory(inner.options.directory, directory)) {
+        continue;
+      }
+      if (geteuid() != 0) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the directories {} and {} overlap, which needs root; let the command "
+                          "start another `ramvol run` for the inner one",
+                          directory, inner.options.directory);
+      }
+      inner.outer_directory = std::max(inner.outer_directory, directory);
+      inner.may_stage = outer.may_stage = false;  // NestedMount handles only FUSE mounts.
+    }
   }
   return {};
 }
@@ -116,7 +136,10 @@ Result<MountRequest> make_cache_request(const MountArgument& argument, const Job
   const CacheRequest& cache =
       request->cache.emplace(CacheRequest{.keys = absl::StrSplit(argument.name, ','),
                                           .key_ttl = ttl == 0s ? kDefaultCacheTtl : ttl,
-                                          .has_explicit_size = request->has_explicit_size});
+                                          .has_explicit_size = request->has_explicit_size,
+                                          .may_write_key = !argument.skips_publication,
+                                          .is_required = argument.is_required,
+                                          .timeout = options.cache_timeout});
   if (cache.keys.size() > kMaxCacheKeyCount) {
     return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
                       cache.keys.size(), kMaxCacheKeyCount);
@@ -125,9 +148,7 @@ Result<MountRequest> make_cache_request(const MountArgument& argument, const Job
     return make_error(ErrorCode::kInvalidArgument, "{} is 0, but a cache's key needs a ttl",
                       argument.ttl ? "ttl=" : "--ttl");
   }
-  for (const std::string& key : cache.keys) {
-    RAMVOL_RETURN_IF_ERROR(validate_cache_key(key));
-  }
+  RAMVOL_RETURN_IF_ERROR(validate_cache_keys(cache.keys));
   make_private(*request);
   request->options.may_publish = !argument.skips_publication;
   return request;
@@ -171,6 +192,10 @@ Result<std::vector<MountRequest>> make_mount_requests(const JobOptions& options)
     RAMVOL_RETURN_IF_ERROR(
         append_request(requests, make_cache_request(argument, options), options));
   }
+  RAMVOL_RETURN_IF_ERROR(link_nested_requests(requests));
+  // A cache is mounted when it is cloned, so it follows every cache that contains it.
+  std::ranges::stable_sort(requests.end() - std::ssize(options.caches), requests.end(), {},
+                           &MountRequest::outer_directory);
   return requests;
 }
 

@@ -32,8 +32,9 @@ struct MountRequest {
   Duration busy_timeout{};
   MountOptions options;
   std::shared_ptr<MountDirectory> directory;  // Must outlive the mount.
-  std::vector<SymbolicLink> links;            // In the path that a job was given.
-  std::optional<VolumeOptions> creation;      // If set, a missing volume is created.
+  std::string outer_directory;  // Of the innermost other mount of the job that contains this one.
+  std::vector<SymbolicLink> links;        // In the path that a job was given.
+  std::optional<VolumeOptions> creation;  // If set, a missing volume is created.
   std::optional<CacheRequest> cache;    // If set, the volume is a new clone, made with `creation`.
   std::optional<OutputRequest> output;  // If set, the volume is new and made with `creation`.
   bool has_explicit_size = false;       // In `creation`.

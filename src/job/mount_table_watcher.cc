@@ -98,7 +98,7 @@ Result<void> MountTableWatcher::stop_watching() {
     return make_error(ErrorCode::kSystem,
                       "another file system was mounted on {} when the command exited, so writes "
                       "there did not reach the volume of directory={}",
-                      table.find_inner_mount(mount->mount_id)->directory.string(),
+                      table.find_inner_mount(mount->mount_id, mounts_)->directory.string(),
                       mount->directory.string());
   }
   return path_walk_result_;
@@ -115,7 +115,7 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
                      mount.directory.string());
     } else if (const MountEntry* inner_mount =
                    mount.is_staged
-                       ? table.find_inner_mount(mount.mount_id, /*includes_volumes=*/false)
+                       ? table.find_inner_mount(mount.mount_id, mounts_, /*includes_volumes=*/false)
                        : nullptr) {
       // A tmpfs has no request that would name the process which unmounts it.
       table_result_ =
@@ -124,7 +124,7 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
                      "did not reach directory={}; mount it under `unshare --mount`, or give the "
                      "output the option no-staging",
                      inner_mount->directory.string(), mount.directory.string());
-    } else if (table.find_inner_mount(mount.mount_id) != nullptr) {
+    } else if (table.find_inner_mount(mount.mount_id, mounts_) != nullptr) {
       outer_mount = &mount;
     }
   }

@@ -4,8 +4,11 @@
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
+#include "base/units.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
+#include "job/local_volume.h"
+#include "job/nested_mount.h"
 #include "net/socket.h"
 #include "root_client/root_client.h"
 
@@ -76,6 +79,9 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
 template <typename T, typename Start>
 std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
                                                        const std::function<bool()>& is_cancelled) {
+  if (is_cancelled()) {
+    return std::nullopt;
+  }
   const auto result = std::make_shared<std::optional<Result<T>>>();
   start([result](Result<T> value) { *result = std::move(value); });
   serve_until([&] { return result->has_value() || is_cancelled(); });
@@ -101,7 +107,9 @@ Result<void> MountedVolumes::wait_for_directories(const std::vector<MountRequest
   std::vector<std::filesystem::path> directories;
   directories.reserve(requests.size());
   for (const MountRequest& request : requests) {
-    directories.emplace_back(request.options.directory);
+    if (request.outer_directory.empty()) {
+      directories.emplace_back(request.options.directory);
+    }
   }
   std::ranges::sort(directories);
   const Duration timeout = std::max(requests.front().busy_timeout, kMinTimeout);
@@ -204,8 +212,25 @@ Result<void> MountedVolumes::add_volume(Volume volume, const std::function<bool(
   return result;
 }
 
-// The directory can change during the wait for the attachment, so it is checked and opened again.
 Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_fault) {
+  MountRequest& request = volume.request;
+  if (request.outer_directory.empty()) {
+    return prepare_directory(volume, is_volume_at_fault);
+  }
+  NestedMount nested_mount;
+  const Result<std::filesystem::path> temporary_directory =
+      nested_mount.create_temporary_directory();
+  RAMVOL_RETURN_IF_ERROR(temporary_directory);
+  const std::string directory = std::exchange(request.options.directory, *temporary_directory);
+  const Result<void> result = prepare_directory(volume, is_volume_at_fault);
+  request.options.directory = directory;
+  RAMVOL_RETURN_IF_ERROR(result);
+  return NestedMount::bind_mount(get_loop(), volume.mount_entry, directory, request.user)
+      .map([&](const MountEntry& entry) { volume.mount_entry = entry; });
+}
+
+// The directory can change during the wait for the attachment, so it is checked and opened again.
+Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_at_fault) {
   MountRequest& request = volume.request;
   RAMVOL_RETURN_IF_ERROR(directory_guard_.check_directory(request.options.directory));
   RAMVOL_RETURN_IF_ERROR(request.open_directory());
@@ -240,12 +265,58 @@ Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_
 }
 
 Result<void> MountedVolumes::mount_attached_volumes() {
-  for (Volume& volume : volumes_) {
-    if (bool is_volume_at_fault = false; !volume.mount) {
-      RAMVOL_RETURN_IF_ERROR(mount_directory(volume, is_volume_at_fault));
-    }
+  const auto can_mount = [this](const Volume& volume) {
+    const std::string& outer_directory = volume.request.outer_directory;
+    return !volume.mount &&
+           (outer_directory.empty() || std::ranges::any_of(volumes_, [&](const Volume& outer) {
+              return outer.mount && outer.request.options.directory == outer_directory;
+            }));
+  };
+  for (auto volume = volumes_.begin();
+       (volume = std::ranges::find_if(volumes_, can_mount)) != volumes_.end();) {
+    bool is_volume_at_fault = false;
+    RAMVOL_RETURN_IF_ERROR(mount_directory(*volume, is_volume_at_fault));
   }
   return {};
+}
+
+// The root's answer is not awaited beyond the timeout. A clone that it creates later ends by its
+// ttl.
+Result<void> MountedVolumes::add_clone(const MountRequest& request, const JobCache& cache,
+                                       const std::function<bool()>& is_cancelled) {
+  if (request.cache->is_required) {
+    return add_volume({.request = request, .cache = cache}, is_cancelled);
+  }
+  const Duration timeout = request.cache->timeout;
+  const std::size_t volume_count = volumes_.size();
+  TimerQueue timers(get_loop());
+  bool is_overdue = has_cache_timed_out_;
+  timers.schedule(timeout, [&is_overdue] { is_overdue = true; });
+  Result<void> result = add_volume({.request = request, .cache = cache},
+                                   [&] { return is_overdue || is_cancelled(); });
+  if (result && volumes_.size() == volume_count && !is_cancelled()) {
+    has_cache_timed_out_ = true;
+    return make_error(ErrorCode::kNoQuorum, "the cluster has provided no clone within {}",
+                      format_duration(timeout));
+  }
+  return result;
+}
+
+void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
+  const std::string& key = request.cache->keys.front();
+  JobCache cache(*request.cache);
+  cache.warn_of_publication(
+      fmt::format("key={} is an empty local directory in this job, and is not published: {}", key,
+                  format_error(cause)));
+  request.options.may_publish = false;
+  const VolumeRoute route{
+      .name = "cache.local",
+      .parameters = {.size_bytes = request.creation->size_bytes, .privacy = Privacy::kPrivate}};
+  volumes_.push_back({.request = std::move(request),
+                      .route = route,
+                      .attachment = std::make_shared<LocalVolume>(get_loop(), route),
+                      .cache = cache,
+                      .is_local = true});
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -253,18 +324,23 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
   JobCache cache(*request.cache);
   while (true) {
     const std::size_t volume_count = volumes_.size();
-    Result<void> result = add_volume({.request = request, .cache = cache}, is_cancelled);
+    Result<void> result = add_clone(request, cache, is_cancelled);
     bool is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
-    if (volumes_.size() > volume_count) {
+    const bool is_attached = volumes_.size() > volume_count;
+    if (is_attached) {
       result = mount_directory(volumes_.back(), is_volume_at_fault);
     }
-    if (!is_volume_at_fault || !cache.skip_restored_version(result.error())) {
+    if (is_volume_at_fault && cache.skip_restored_version(result.error())) {
+      if (is_attached) {
+        std::ignore = volumes_.back().mount->discard();
+        std::ignore = release_volume(volumes_.back());
+        volumes_.pop_back();
+      }
+    } else if (!result && !is_attached && cache.may_run_without_clone(result.error())) {
+      add_local_cache(request, result.error());
+      return {};
+    } else {
       return result;
-    }
-    if (volumes_.size() > volume_count) {
-      std::ignore = volumes_.back().mount->discard();
-      std::ignore = release_volume(volumes_.back());
-      volumes_.pop_back();
     }
   }
 }
@@ -284,7 +360,7 @@ Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requ
   Result<void> result = wait_for_directories(requests, is_cancelled);
   const Duration waited_time = get_loop().get_time() - start_time;
   for (MountRequest request : requests) {
-    if (result && !is_cancelled()) {
+    if (result && !is_cancelled() && request.outer_directory.empty()) {
       result = request.open_directory();
     }
   }
@@ -369,7 +445,9 @@ Result<void> MountedVolumes::watch_mounts() {
   std::vector<SymbolicLink> links;
   for (const Volume& volume : volumes_) {
     mounts.push_back(volume.mount_entry);
-    directories.push_back(volume.request.directory);
+    if (volume.request.outer_directory.empty()) {
+      directories.push_back(volume.request.directory);
+    }
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
   mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });

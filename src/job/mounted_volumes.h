@@ -83,6 +83,7 @@ class MountedVolumes {
     std::optional<JobCache> cache;
     std::optional<NamedOutput> output;
     MountEntry mount_entry;
+    bool is_local = false;   // The attachment is a LocalVolume.
     bool is_sealed = false;  // By this process.
   };
 
@@ -102,7 +103,14 @@ class MountedVolumes {
                              const std::function<bool()>& is_cancelled);
   // Sets `is_volume_at_fault` if the error is that the volume's contents cannot be read.
   Result<void> mount_directory(Volume& volume, bool& is_volume_at_fault);
+  // The same for a directory that is inside no other mount of the job.
+  Result<void> prepare_directory(Volume& volume, bool& is_volume_at_fault);
+  // Mounts each attached volume whose outer directory is mounted.
   Result<void> mount_attached_volumes();
+  // Like add_volume(). Fails with kNoQuorum at the timeout of a cache that is not required.
+  Result<void> add_clone(const MountRequest& request, const JobCache& cache,
+                         const std::function<bool()>& is_cancelled);
+  void add_local_cache(MountRequest request, const Error& cause);
   Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
   void handle_pending_signals();
 
@@ -123,7 +131,8 @@ class MountedVolumes {
   DirectoryGuard directory_guard_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
-  bool has_cancellation_ = false;  // A signal has asked for termination.
+  bool has_cache_timed_out_ = false;  // The job's further caches then do not wait.
+  bool has_cancellation_ = false;     // A signal has asked for termination.
   // Neither the seal of a named volume nor the publication of an output can be undone, so a
   // cancellation after the first of them stops no other.
   bool is_committing_ = false;

@@ -86,6 +86,9 @@ Result<void> MountedVolumes::stop_mount(Volume& volume) {
 
 // The root would delete a retired volume by itself, but only after its replicas have reported.
 Result<void> MountedVolumes::release_volume(Volume& volume) {
+  if (volume.is_local) {
+    return {};
+  }
   ReleaseAction action = volume.request.release_action;
   if (action == ReleaseAction::kRetire && !volume.is_temporary()) {
     action = ReleaseAction::kKeep;
@@ -105,6 +108,9 @@ Result<void> MountedVolumes::release_volume(Volume& volume) {
 Result<void> MountedVolumes::publish_volume(Volume& volume) {
   const VolumeId volume_id = volume.route.volume_id;
   if (!volume.is_sealed) {
+    if (volume.cache && volume.mount && volume.mount->get_activity().last_refusal_time != Time()) {
+      volume.cache->delete_full_version(*stack_);
+    }
     return {};
   }
   if (!volume.request.is_private()) {
@@ -123,9 +129,15 @@ Result<void> MountedVolumes::publish_volume(Volume& volume) {
 // Each step can take seconds, during which the job can be cancelled, so a review precedes each.
 Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   Result<void> result;
-  for (Volume& volume : volumes_) {
+  std::vector<Volume*> inner_to_outer;
+  std::ranges::transform(volumes_, std::back_inserter(inner_to_outer),
+                         [](Volume& volume) { return &volume; });
+  std::ranges::stable_sort(inner_to_outer, std::greater(), [](const Volume* volume) {
+    return volume->request.outer_directory.size();
+  });
+  for (Volume* volume : inner_to_outer) {
     review_outputs(completion, result);
-    result = combine_results(result, volume.describe_result(stop_mount(volume)));
+    result = combine_results(result, volume->describe_result(stop_mount(*volume)));
   }
   // A private volume can still be deleted after its seal. So if one cannot be sealed, no volume of
   // --seal is, and if one of those cannot, nothing is published.

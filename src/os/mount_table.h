@@ -44,7 +44,8 @@ class MountTable {
   // files. It may have been covered, unmounted or moved, or an ancestor renamed.
   [[nodiscard]] bool is_hidden(const MountEntry& mount) const;
   // Returns a writable mount of another file system inside the directory of that one, or null.
-  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id,
+  // Ignores a mount with the device and the directory of one in `ignored_mounts`.
+  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id, const std::vector<MountEntry>& ignored_mounts,
                                                    bool includes_volumes = true) const;
 
  private:

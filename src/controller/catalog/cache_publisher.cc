@@ -7,6 +7,7 @@
 #include "base/feature_level.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
+#include "controller/catalog/key_prefixes.h"
 #include "controller/catalog/volume_lifetime.h"
 
 namespace ramvol {
@@ -56,7 +57,7 @@ bool was_published(ClusterState& state, VolumeId volume_id) {
          (volume->lineage.is_published() || state.get_caches().find_key(volume_id) != nullptr);
 }
 
-Result<void> publish_version(ClusterState& state, TenantId tenant_id,
+Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,
                              const control::PublishCacheRequest& request) {
   if (was_published(state, VolumeId{request.volume_id()})) {
     mark_rare_branch("root.repeated_publication");
@@ -106,6 +107,9 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id,
   record.set_lifetime_start(previous_record != nullptr ? get_lifetime_start(*previous_record)
                                                        : own_start);
   record.set_ttl_ns(request.ttl_ns());
+  if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
+    record_publisher(publisher, record);
+  }
   state.get_caches().put_record(std::move(record));
   mark_published(state, *volume);
   return Result<void>();

@@ -150,7 +150,10 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
         const Result<void> publication =
             check_skipped_version(state_, tenant_id, request, context_.runtime.get_time())
-                .and_then([&] { return publish_version(state_, tenant_id, request); });
+                .and_then([&] {
+                  return publish_version(state_, tenant_id, context_.get_principal(origin).claims,
+                                         request);
+                });
         if (!publication) {
           return context_.respond_done(origin, publication);
         }

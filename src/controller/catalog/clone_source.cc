@@ -8,8 +8,10 @@
 #include "base/units.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
+#include "control/limits.h"
 #include "control/state_names.h"
 #include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/key_prefixes.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/state/layer_health.h"
 #include "controller/state/volume_health.h"
@@ -130,10 +132,14 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     auto parameters = decode_record<VolumeParameters>(request.parameters());
     parameters.privacy = Privacy::kPrivate;
     request.set_parameters(encode_record(parameters));
+  } else if (std::ranges::any_of(request.source().cache_keys(), is_key_prefix)) {
+    return make_feature_level_error("a key that ends in '*'", kPrivateVolumeFeatureLevel);
   }
   std::uint32_t skipped_key_bits = 0;
   for (int index = 0; index < request.source().cache_keys_size(); ++index) {
-    const QualifiedName key = qualify_source(request, request.source().cache_keys(index));
+    const QualifiedName key = resolve_key_prefix(
+        state.get_caches(), qualify_source(request, request.source().cache_keys(index)),
+        request.source().cache_keys(0));
     const Volume* version = find_version(state, key);
     if (version == nullptr) {
       continue;
@@ -234,7 +240,10 @@ void describe_restoration(ClusterState& state, const control::CloneSource& sourc
           fmt::format("cache key={} is skipped: {}", key,
                       check ? "its version was unavailable" : check.error().message));
     } else if (lineage.has_restored_key_index() && index == lineage.restored_key_index()) {
-      route.set_restored_key(key);
+      // The last watched key is the one that a prefix has selected.
+      route.set_restored_key(is_key_prefix(key) && !lineage.watched_keys().empty()
+                                 ? *lineage.watched_keys().rbegin()
+                                 : key);
     }
     ++index;
   }

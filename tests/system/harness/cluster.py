@@ -32,7 +32,11 @@ class Cluster:
         self.program = program
         self.directory = directory
         self.config_path = directory / "client.toml"
-        self.environment = {**os.environ, "RAMVOL_CONFIG": str(self.config_path)}
+        self.environment = {
+            **os.environ,
+            "RAMVOL_CONFIG": str(self.config_path),
+            "RAMVOL_CACHE_TIMEOUT": "1m",  # A loaded machine must not make a job start cold.
+        }
         self.command_prefix: list[str] = []  # Moves each command to another network namespace.
         self.anchors: dict[str, psutil.Process] = {}  # The latest anchor of each node name.
         self._background_processes: list[psutil.Popen] = []

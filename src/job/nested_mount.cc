@@ -1,0 +1,100 @@
+#include "job/nested_mount.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "fuse/helper_thread.h"
+
+namespace ramvol {
+namespace {
+
+namespace fs = std::filesystem;
+
+FileResult<ThreadDescriptor> open_or_create_directory(int parent, const fs::path& name,
+                                                      const std::optional<JobUser>& owner) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  int descriptor = openat(parent, name.c_str(), kFlags);
+  if (descriptor < 0 && errno == ENOENT &&
+      (owner ? make_directory_for_user(parent, name.c_str(), *owner)
+             : mkdirat(parent, name.c_str(), ACCESSPERMS)) == 0) {
+    descriptor = openat(parent, name.c_str(), kFlags);
+  }
+  return ThreadDescriptor::adopt(descriptor);
+}
+
+// Returns 0 or an errno value.
+int bind_directory(const fs::path& source, const fs::path& target,
+                   const std::optional<JobUser>& owner) {
+  FileResult<ThreadDescriptor> directory = open_or_create_directory(AT_FDCWD, "/", owner);
+  for (const fs::path& name : target.relative_path()) {
+    if (directory) {
+      directory = open_or_create_directory(directory->get(), name, owner);
+    }
+  }
+  if (!directory) {
+    return directory.error();
+  }
+  const FileResult<ThreadDescriptor> mount = ThreadDescriptor::adopt(
+      open_tree(AT_FDCWD, source.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!mount) {
+    return mount.error();
+  }
+  return move_mount(mount->get(), "", directory->get(), "",
+                    MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) == 0
+             ? 0
+             : errno;
+}
+
+}  // namespace
+
+NestedMount::~NestedMount() {
+  if (!temporary_directory_.empty()) {
+    umount2(temporary_directory_.c_str(), MNT_DETACH);
+    rmdir(temporary_directory_.c_str());
+  }
+}
+
+// TMPDIR could be one of the job's mounts.
+Result<fs::path> NestedMount::create_temporary_directory() {
+  std::string path = "/run/ramvol-nested-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) {
+    return make_system_error("create a directory in /run for a nested mount");
+  }
+  return temporary_directory_ = path;
+}
+
+Result<MountEntry> NestedMount::bind_mount(EventLoop& loop, const MountEntry& mount,
+                                           const fs::path& directory,
+                                           const std::optional<JobUser>& owner) {
+  const auto thread = HelperThread::start(loop, {});
+  if (!thread) {
+    return make_system_error("start the thread that mounts directory=" + directory.string());
+  }
+  int error = 0;
+  (*thread)->submit_task([&] { return bind_directory(mount.directory, directory, owner); },
+                         [&error](int result) { error = result; });
+  for (; !(*thread)->is_idle(); (*thread)->poll()) {
+    loop.run_once();
+  }
+  if (error != 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot use directory={}: {}; inside another volume it must be a directory, or "
+        "be missing in a writable one, and its path must have no symbolic link",
+        directory.string(), std::strerror(error));
+  }
+  for (const MountEntry& entry : MountTable().list_volumes()) {
+    if (entry.device == mount.device && entry.directory == directory) {
+      return entry;
+    }
+  }
+  return make_error(ErrorCode::kBusy,
+                    "another process changed the mounts of directory={} while it was mounted",
+                    directory.string());
+}
+
+}  // namespace ramvol
