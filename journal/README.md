@@ -36,6 +36,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
 - [A job that started cold replaced an intact version](bugs/cold-job-replaced-version.md)
 - [Intercepting `syncfs` with seccomp: tried, and not adopted](design/seccomp-syncfs.md)
+- [Publishing outputs, and caches that block no job](design/outputs.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)
 
 ## The time of a job

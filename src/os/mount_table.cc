@@ -93,11 +93,14 @@ bool MountTable::is_hidden(const MountEntry& mount) const {
   });
 }
 
-const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id, const std::vector<MountEntry>& ignored_mounts,
+const MountEntry* MountTable::find_inner_mount(std::uint64_t mount_id,
+                                               const std::vector<MountEntry>& ignored_mounts,
                                                bool includes_volumes) const {
   const MountEntry* mount = find_entry(mount_id);
   const auto inner_mount = std::ranges::find_if(entries_, [&](const MountEntry& entry) {
-    const auto is_same_mount = [&](const MountEntry& other) { return other.device == entry.device && other.directory == entry.directory; };
+    const auto is_same_mount = [&](const MountEntry& other) {
+      return other.device == entry.device && other.directory == entry.directory;
+    };
     return mount != nullptr && entry.is_writable && (includes_volumes || !entry.volume_name) &&
            entry.device != mount->device && std::ranges::none_of(ignored_mounts, is_same_mount) &&
            is_within_directory(entry.directory, mount->directory) && !is_covered(entry.mount_id);

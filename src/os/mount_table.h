@@ -45,7 +45,8 @@ class MountTable {
   [[nodiscard]] bool is_hidden(const MountEntry& mount) const;
   // Returns a writable mount of another file system inside the directory of that one, or null.
   // Ignores a mount with the device and the directory of one in `ignored_mounts`.
-  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id, const std::vector<MountEntry>& ignored_mounts,
+  [[nodiscard]] const MountEntry* find_inner_mount(std::uint64_t mount_id,
+                                                   const std::vector<MountEntry>& ignored_mounts,
                                                    bool includes_volumes = true) const;
 
  private:

@@ -102,7 +102,7 @@ def test_refuses_bad_volume_arguments(cluster, directory):
         ["job:"],
         [f":{directory}"],
         [f"job:{directory}:rx"],
-        [f"a:{directory}", f"b:{directory}/b"],
+        [f"a:{directory}", f"b:{directory}/."],
     ):
         options = [f"--volume={volume}" for volume in volumes]
         assert_error(cluster.run("run", *options, "--", "true", check=False), "invalid_argument")

@@ -143,7 +143,7 @@ def test_bad_input_is_refused_before_the_command(cluster, tmp_path):
         ["--cache", f"main:{tmp_path}:ro"],
         *(["--cache", f"main:{tmp_path}", "--ttl", ttl] for ttl in ("0s", "1ms")),
         ["--cache", f"main:{tmp_path}/a", "--cache", f"main,other:{tmp_path}/b"],
-        ["--cache", f"main:{tmp_path}/a", "--volume", f"job:{tmp_path}"],
+        ["--cache", f"main:{tmp_path}/a", "--volume", f"job:{tmp_path}/a"],
     ):
         result = cluster.run("run", *options, "--", "echo", "ran", check=False)
         assert_error(result, "invalid_argument")

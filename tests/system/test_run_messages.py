@@ -22,7 +22,8 @@ def make_arguments(directory, script, size="2MiB"):
 
 
 def test_clone_that_does_not_fit_into_the_cluster_is_named_by_its_key(cluster, tmp_path):
-    result = cluster.run(*make_arguments(tmp_path, "true", size="1GiB"), check=False)
+    cache_argument = f"deps/main:{tmp_path}:size=1GiB,required"
+    result = cluster.run("run", "--cache", cache_argument, "--", "true", check=False)
     message = assert_error(result, "no_space")
     assert "cache key=deps/main" in message and not re.search(CLONE_NAME_PATTERN, message)
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 
 import pytest
 
@@ -69,8 +70,9 @@ def test_reader_waits_for_its_volume_only_with_wait(cluster, tmp_path):
 
 
 @needs_root
-def test_each_nested_mount_gets_only_its_own_files(cluster, tmp_path):
-    work = tmp_path / "work"
+def test_each_nested_mount_gets_only_its_own_files(cluster):
+    cluster.directory.chmod(0o711)
+    work = cluster.make_path("work")
     mounts = (
         "--output", f"artifact:{work}/build/cache/out:replace",
         "--cache", f"inner:{work}/build/cache/inner",
@@ -80,7 +82,7 @@ def test_each_nested_mount_gets_only_its_own_files(cluster, tmp_path):
     script = "for d in . build/cache build/cache/inner build/cache/out; do echo $d >> $d/f; done"
     for _ in range(2):
         run_script(cluster, work, script, "--user", "1000:1000", *mounts)
-        assert str(tmp_path) not in open("/proc/self/mountinfo").read()
+        assert str(work) not in Path("/proc/self/mountinfo").read_text()
         assert list(work.iterdir()) == []
 
     for option, argument, expected_lines in (

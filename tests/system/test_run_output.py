@@ -193,3 +193,33 @@ def test_killed_or_lapsed_job_leaves_the_old_volume_and_nothing_else(cluster):
     exit_code, is_published = lapsed.finish()
     assert exit_code != 0 and is_published is False
     assert read_artifact(cluster) == ["old", "old"]
+
+
+@pytest.mark.long_fault
+@pytest.mark.parametrize("fault", ["outage", "kill"])
+def test_fault_between_the_seal_and_the_publication_leaves_one_whole_volume(start_cluster, fault):
+    cluster = start_cluster(5)
+    assert start_job(cluster, "old").finish() == (0, True)
+    job = start_replacement(cluster, "new")
+    (output_name,) = set(list_names(cluster)) - {"artifact"}
+    reader = cluster.use_token(output_name, "--read-only")
+    reader_arguments = ("run", "--volume", f"{output_name}:{cluster.make_path('input')}:ro")
+    # The root loses its majority, and the output keeps its own.
+    running_nodes = cluster.get_replica_nodes(output_name)[:2]
+    with cluster.pause_daemons(*(set(cluster.anchors) - set(running_nodes))):
+        job.process.stdin.close()
+        wait_until(
+            lambda: reader.run(*reader_arguments, "--", "true", check=False).returncode == 0,
+            "the output was sealed", 30,
+        )
+        if fault == "kill":
+            kill_processes([job.process])
+            expected_texts = {"old", "new"}
+        else:
+            expected_texts = {
+                (EXIT_CODES["no_quorum"], False): {"old"},
+                (EXIT_CODES["unknown_outcome"], None): {"old", "new"},
+            }[job.finish()]
+    wait_until(lambda: list_names(cluster) == ["artifact"], "one volume remained", 60, 1)
+    first_text, second_text = read_artifact(cluster)
+    assert first_text == second_text and first_text in expected_texts
