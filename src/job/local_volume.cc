@@ -40,9 +40,10 @@ void LocalVolume::read_since_async(ReadRequest request,
     std::vector<std::byte> data;
     for (const Extent& extent : request.extents) {
       visit_pieces(extent, [&](const Piece& piece) {
-        data.resize(data.size() + piece.length);
+        const std::size_t data_offset = data.size();
+        data.resize(data_offset + piece.length);
         if (const auto page = pages_.find(piece.key); page != pages_.end()) {
-          std::copy_n(page->second.begin() + piece.offset, piece.length, data.end() - piece.length);
+          std::copy_n(page->second.begin() + piece.offset, piece.length, &data[data_offset]);
         }
       });
     }

@@ -9,6 +9,9 @@ import pytest
 from harness.programs import assert_error
 from harness.waiting import wait_until
 
+# Root stages an output of the larger size in a tmpfs.
+with_and_without_staging = pytest.mark.parametrize("size", ["8MiB", "256MiB"])
+
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -16,9 +19,9 @@ def cluster(start_cluster):
 
 
 @contextlib.contextmanager
-def mount_private_directory(cluster, *options):
+def mount_private_directory(cluster, *options, size="8MiB"):
     directory = cluster.make_path("private")
-    cluster.run("mount", *options, directory, "--size", "8MiB", "--detach")
+    cluster.run("mount", *options, directory, "--size", size, "--detach")
     try:
         yield directory
     finally:
@@ -66,8 +69,9 @@ def test_unmount_reports_a_publication_that_is_refused(cluster):
     assert read_files(cluster, "--volume", "name", "ro") == "replacement"
 
 
-def test_publish_is_refused_while_a_mapping_is_writable(cluster):
-    with mount_private_directory(cluster, "--output", "artifact") as directory:
+@with_and_without_staging
+def test_publish_is_refused_while_a_mapping_is_writable(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
         (directory / "a").write_text("old")
         with (directory / "a").open("r+b") as file:
             mapping = mmap.mmap(file.fileno(), 3)
@@ -78,8 +82,9 @@ def test_publish_is_refused_while_a_mapping_is_writable(cluster):
     assert read_files(cluster, "--volume", "artifact", "ro") == "new"
 
 
-def test_publish_is_refused_while_a_script_keeps_appending(cluster):
-    with mount_private_directory(cluster, "--output", "artifact") as directory:
+@with_and_without_staging
+def test_publish_is_refused_while_a_script_keeps_appending(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
         script = "while :; do echo line >> $0/a; sleep 0.1; done"
         with subprocess.Popen(["sh", "-c", script, directory]) as writer:
             try:
