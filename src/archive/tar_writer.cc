@@ -97,7 +97,7 @@ Result<void> TarWriter::write_header(const std::string& path, const Inode& inode
     if (inode.is_regular_file()) {
       set_member_size(member.get(), inode);
     } else if (S_ISLNK(inode.attributes.mode)) {
-      archive_entry_copy_symlink(member.get(), inode.link_target.c_str());
+      archive_entry_copy_symlink(member.get(), inode.link_target->c_str());
     }
     for (const auto& [name, value] : inode.extended_attributes.get_values()) {
       archive_entry_xattr_add_entry(member.get(), name.c_str(), value.data(), value.size());

@@ -403,10 +403,10 @@ void FileSystem::read_link(Caller caller, InodeId inode_id, FileCallback<std::st
       [inode_id](const FileTree& tree) -> FileResult<std::string> {
         const FileResult<const Inode*> inode = access_inode(tree, inode_id);
         RAMVOL_RETURN_IF_ERROR(inode);
-        if ((*inode)->link_target.empty()) {
+        if (!(*inode)->link_target) {
           return tl::unexpected(EINVAL);
         }
-        return (*inode)->link_target;
+        return *(*inode)->link_target;
       },
       std::move(callback));
 }

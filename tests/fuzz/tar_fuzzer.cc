@@ -103,7 +103,7 @@ std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t&
         fmt::format("{:o} {} {} {} {} {} {} {} {}", status.mode, status.uid, status.gid,
                     status.size, status.link_count, status.page_count, status.device_number,
                     std::max<std::int64_t>(status.modification_time.seconds, 0),
-                    mount.file_system.get_tree().get_inode(status.inode_id).link_target);
+                    mount.file_system.get_tree().get_inode(status.inode_id).get_link_target());
     for (const auto& [key, value] : mount.read_extended_attributes(status.inode_id)) {
       text += key + "=" + value;
     }

@@ -40,7 +40,7 @@ bool CheckpointEncoder::scan_inodes() {
     }
     add_scanned_record(
         inode_id == kRootInodeId ? RecordType::kUpdateInode : RecordType::kCreateInode,
-        inode->attributes, inode->link_target);
+        inode->attributes, inode->get_link_target());
     for (const auto& [end_page, start] : inode->pages.get_ranges()) {
       if (start.depth == kOwnDepth) {
         add_scanned_record(RecordType::kAddPages, PageRecord{inode_id, start.first, end_page});

@@ -64,9 +64,9 @@ void encode_inode(const Inode& inode, std::uint64_t own_height, std::string& out
     append_number(output, inode.directory->subdirectory_count);
     append_number(output, inode.directory->next_cookie);
   } else if (S_ISLNK(attributes.mode)) {
-    append_text(output, inode.link_target);
+    append_text(output, inode.get_link_target());
   } else if (inode.is_regular_file()) {
-    append_number(output, inode.pages.get_ranges().size());
+    append_number(output, inode.pages.get_range_count());
     std::uint64_t previous_end = 0;
     for (const auto& [end_page, start] : inode.pages.get_ranges()) {
       append_number(output, start.first - previous_end);
@@ -111,8 +111,8 @@ std::unique_ptr<Inode> decode_inode(InodeId inode_id, std::string_view bytes,
     directory.next_cookie = decoder.read_number(kMaxCounterValue);
     is_valid &= directory.next_cookie >= kFirstEntryCookie;
   } else if (S_ISLNK(attributes.mode)) {
-    inode->link_target = decoder.read_text(kMaxLinkTargetBytes);
-    is_valid &= !inode->link_target.empty();
+    inode->link_target = std::make_unique<std::string>(decoder.read_text(kMaxLinkTargetBytes));
+    is_valid &= !inode->link_target->empty();
   } else if (inode->is_regular_file()) {
     is_valid &= decode_pages(decoder, own_height, depth, inode->pages);
   }

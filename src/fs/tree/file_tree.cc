@@ -19,8 +19,8 @@ bool decode_and_apply(Bytes bytes, Apply apply) {
 
 // Returns the size of the checkpoint records of `inode`, without its names and entries.
 std::uint64_t get_inode_metadata_bytes(const Inode& inode) {
-  return get_record_size<InodeAttributes>(inode.link_target.size()) +
-         (inode.pages.get_ranges().size() - inode.pages.get_split_count()) *
+  return get_record_size<InodeAttributes>(inode.get_link_target().size()) +
+         (inode.pages.get_range_count() - inode.pages.get_split_count()) *
              get_record_size<PageRecord>() +
          inode.extended_attributes.get_record_bytes() +
          (inode.unlink_time == kNoUnlinkTime
@@ -214,7 +214,9 @@ bool FileTree::create_inode(const InodeAttributes& attributes, std::string_view 
   }
   Inode& inode = *inodes_.emplace_hint(inodes_.end(), inode_id, std::make_unique<Inode>())->second;
   inode.attributes = attributes;
-  inode.link_target = link_target;
+  if (!link_target.empty()) {
+    inode.link_target = std::make_unique<std::string>(link_target);
+  }
   inode.version = version;
   if (S_ISDIR(attributes.mode)) {
     inode.directory = std::make_unique<Directory>();

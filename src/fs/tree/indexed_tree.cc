@@ -18,9 +18,10 @@ constexpr std::size_t kMaxCachedInodeBytes = 4 * kMiB;
 constexpr std::size_t kMinCachedInodeCount = 64;
 
 std::size_t estimate_memory_bytes(const Inode& inode) {
-  return sizeof(Inode) + (inode.directory ? sizeof(Directory) : 0) + inode.link_target.size() +
-         inode.extended_attributes.get_record_bytes() + inode.parent_ids.size() * sizeof(InodeId) +
-         inode.pages.get_ranges().size() * sizeof(PageRange);
+  return sizeof(Inode) + (inode.directory ? sizeof(Directory) : 0) +
+         inode.get_link_target().size() + inode.extended_attributes.get_record_bytes() +
+         inode.parent_ids.size() * sizeof(InodeId) +
+         inode.pages.get_range_count() * sizeof(PageRange);
 }
 
 }  // namespace

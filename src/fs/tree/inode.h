@@ -50,6 +50,9 @@ struct Inode {
   [[nodiscard]] bool is_orphan() const { return parent_ids.empty() && get_id() != kRootInodeId; }
   // Returns whether it was created without a name, and has had none since.
   [[nodiscard]] bool is_unnamed() const { return is_orphan() && unlink_time == kNoUnlinkTime; }
+  [[nodiscard]] std::string_view get_link_target() const {
+    return link_target ? *link_target : std::string_view();
+  }
   [[nodiscard]] FileStatus get_status() const;
   // Returns how many of the bytes [offset, offset + length) are before the end of the file.
   [[nodiscard]] std::uint64_t clamp_length(std::uint64_t offset, std::uint64_t length) const;
@@ -57,9 +60,9 @@ struct Inode {
   [[nodiscard]] bool has_lost_bytes(std::uint64_t offset, std::uint64_t length) const;
 
   InodeAttributes attributes;
-  absl::InlinedVector<InodeId, 2> parent_ids;  // One for each name.
-  PageSet pages;                               // Written, or reserved by fallocate.
-  std::string link_target;
+  absl::InlinedVector<InodeId, 2> parent_ids;      // One for each name.
+  PageSet pages;                                   // Written, or reserved by fallocate.
+  std::unique_ptr<const std::string> link_target;  // Null unless the inode is a symbolic link.
   ExtendedAttributes extended_attributes;
   std::unique_ptr<Directory> directory;  // Null unless the inode is a directory.
   std::uint64_t version = 0;             // Of the last record that changed the attributes.

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/bytes.h"
 #include "ramvol/volume_io.h"
@@ -33,14 +35,21 @@ struct StoredRange : PageRange {
   LayerDepth depth = kOwnDepth;
 };
 
+// Most files have one range, which takes no allocation.
 class PageSet {
  public:
-  // Maps the end of each range to it. Ranges are not empty, and adjacent ones differ in depth.
   struct RangeStart {
-    std::uint32_t first;  // A file has at most 2^31 pages.
-    LayerDepth depth;
+    std::uint32_t first = 0;  // A file has at most 2^31 pages.
+    LayerDepth depth = kOwnDepth;
   };
-  using Ranges = absl::btree_map<std::uint64_t, RangeStart>;
+  // The end of each range, and its start. Ranges are not empty, and adjacent ones differ in depth.
+  using RangeList = absl::InlinedVector<std::pair<std::uint64_t, RangeStart>, 1>;
+
+  PageSet() = default;
+  PageSet(const PageSet& other) { *this = other; }
+  PageSet(PageSet&& other) noexcept = default;
+  PageSet& operator=(const PageSet& other);
+  PageSet& operator=(PageSet&& other) noexcept = default;
 
   // Adds the pages of `range` that are missing. The others keep their depth.
   void add_range(PageRange range, LayerDepth depth = kOwnDepth);
@@ -49,11 +58,18 @@ class PageSet {
   // Calls visit(StoredRange) for each part of `range` that is in the set, in order.
   template <typename Visit>
   void visit_ranges(PageRange range, Visit visit) const {
-    for (auto iterator = ranges_.upper_bound(range.first);
-         iterator != ranges_.end() && iterator->second.first < range.end; ++iterator) {
-      visit(StoredRange{{std::max<std::uint64_t>(iterator->second.first, range.first),
-                         std::min(iterator->first, range.end)},
-                        iterator->second.depth});
+    const auto visit_part = [&](std::uint64_t end, RangeStart start) {
+      visit(
+          StoredRange{{std::max<std::uint64_t>(start.first, range.first), std::min(end, range.end)},
+                      start.depth});
+    };
+    if (table_) {
+      for (auto iterator = table_->ranges.upper_bound(range.first);
+           iterator != table_->ranges.end() && iterator->second.first < range.end; ++iterator) {
+        visit_part(iterator->first, iterator->second);
+      }
+    } else if (get_end_page() > range.first && only_start_.first < range.end) {
+      visit_part(get_end_page(), only_start_);
     }
   }
 
@@ -67,24 +83,36 @@ class PageSet {
     return count_present({page, page + 1}) > 0;
   }
   [[nodiscard]] std::uint64_t get_end_page() const {
-    return ranges_.empty() ? 0 : ranges_.rbegin()->first;
+    return table_ ? table_->ranges.rbegin()->first : std::uint64_t{only_start_.first} + page_count_;
   }
   [[nodiscard]] std::uint64_t get_page_count() const { return page_count_; }
   [[nodiscard]] std::uint64_t get_inherited_count() const { return inherited_count_; }
   // Returns how many ranges start at the end of another.
-  [[nodiscard]] std::uint64_t get_split_count() const { return split_count_; }
-  [[nodiscard]] const Ranges& get_ranges() const { return ranges_; }
+  [[nodiscard]] std::uint64_t get_split_count() const { return table_ ? table_->split_count : 0; }
+  [[nodiscard]] std::uint64_t get_range_count() const {
+    return table_ ? table_->ranges.size() : std::min(page_count_, 1U);
+  }
+  // Returns a copy.
+  [[nodiscard]] RangeList get_ranges() const;
 
  private:
+  struct Table {
+    absl::btree_map<std::uint64_t, RangeStart> ranges;  // By their ends.
+    std::uint32_t split_count = 0;
+  };
+
+  // A change in the table begins with the first of these, and ends with the second.
+  void expand_table();
+  void collapse_table();
   // No page of `range` may be in the set.
   void insert_range(StoredRange range);
   // Returns how many ranges end at the start of `range` or start at its end.
   [[nodiscard]] std::uint32_t count_neighbors(PageRange range) const;
 
-  Ranges ranges_;
+  std::unique_ptr<Table> table_;  // Null unless there are several ranges.
+  RangeStart only_start_;         // Without a table. Its first page is 0 in an empty set.
   std::uint32_t page_count_ = 0;
   std::uint32_t inherited_count_ = 0;
-  std::uint32_t split_count_ = 0;
 };
 
 }  // namespace ramvol

@@ -17,7 +17,12 @@ TEST(PageSet, MatchesArrayOfDepths) {
   };
   PageSet pages;
   std::array<std::optional<LayerDepth>, kPageCount> depths{};
-  for (int step = 0; step < 20'000; ++step) {
+  for (int step = 0; step < 40'000; ++step) {
+    if (step >= 20'000 &&
+        random() % 20 == 0) {  // A set with at most one range has another representation.
+      pages.remove_range({0, kPageCount});
+      depths = {};
+    }
     const PageRange range = generate_range();
     const bool is_addition = random() % 2 == 0;
     const auto depth = static_cast<LayerDepth>(random() % 3);
@@ -44,6 +49,7 @@ TEST(PageSet, MatchesArrayOfDepths) {
       ASSERT_TRUE(!depths[page] || pages.find_next_range(page).depth == depths[page]);
     }
     ASSERT_EQ(pages.get_ranges().size(), run_count);
+    ASSERT_EQ(PageSet(pages).get_range_count(), run_count);
     ASSERT_EQ(pages.get_split_count(), split_count);
   }
 }
