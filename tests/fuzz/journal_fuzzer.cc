@@ -1,7 +1,8 @@
 // Mounts a files volume whose journal the input describes, as a writer with a token could have left
 // it. The mount may refuse it. Otherwise every inode must be readable, and after changes through a
 // new writer a reader must still load the volume and see the writer's tree. The same holds for a
-// clone of the volume. A file with pages in a layer that does not exist may give an error.
+// clone of the volume. A file with pages in a layer that does not exist may give an error. An
+// index of the volume must show the same tree, also below a second such journal.
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
 #include "unit/fs/test_mount.h"
@@ -68,9 +69,7 @@ void add_record(FuzzReader& reader, FrameEncoder& encoder) {
 }
 
 // The frames have valid checksums, which the fuzzer could not guess. Arbitrary bytes may follow.
-void store_journal(FuzzReader& reader, MemoryVolume& volume) {
-  const Superblock superblock =
-      make_superblock(kLatestFormatVersion, reader.read_number({0}), reader.read_number({0}));
+void store_journal(FuzzReader& reader, const Superblock& superblock, MemoryVolume& volume) {
   const Bytes suffix = reader.read_bytes(reader.read_byte() / 16);
   FrameEncoder encoder;
   for (int count = 0; count < kMaxRecordCount && !reader.is_empty(); ++count) {
@@ -144,15 +143,44 @@ void check_volume(MemoryVolume& volume) {
   }
 }
 
+// A tree that starts from an index checks less, so it can accept a journal that is refused
+// otherwise.
+void compare_index(MemoryVolume& volume) {
+  volume.is_sealed = true;
+  TestMount journal_reader(volume, /*is_writer=*/false);
+  TestMount index_reader(volume, /*is_writer=*/false, {.reads_index = true});
+  if (journal_reader.load_result && index_reader.load_result) {
+    RAMVOL_CHECK(describe_tree(index_reader) == describe_tree(journal_reader));
+  }
+}
+
+void check_index(FuzzReader reader, const std::shared_ptr<MemoryVolume>& volume) {
+  if (TestMount writer(*volume, /*is_writer=*/true,
+                       {.min_indexed_metadata_bytes = 0, .index_node_bytes = 64});
+      writer.load_result) {
+    std::ignore =
+        writer.wait_for<Result<void>>([&](auto done) { writer.file_system.write_index(done); });
+  }
+  volume->run_until_idle();
+  compare_index(*volume);
+  const std::shared_ptr<MemoryVolume> clone = MemoryVolume::create_clone(volume);
+  store_journal(reader, make_superblock(kLatestFormatVersion, /*epoch=*/0, UINT64_MAX), *clone);
+  compare_index(*clone);
+}
+
 }  // namespace
 
 void fuzz_input(Bytes input) {
   FuzzReader input_reader(input);
   const auto volume = std::make_shared<MemoryVolume>(kVolumeBytes);
-  store_journal(input_reader, *volume);
+  const std::uint64_t epoch = input_reader.read_number({0});
+  store_journal(input_reader,
+                make_superblock(kLatestFormatVersion, epoch, input_reader.read_number({0})),
+                *volume);
   check_volume(*volume);
   volume->run_until_idle();
   check_volume(*MemoryVolume::create_clone(volume));
+  check_index(FuzzReader(input.subspan(input.size() / 2)), volume);
 }
 
 }  // namespace ramvol
