@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from suite import network as networks
+from suite.archive_cases import ARCHIVE_CASES
 from suite.arguments import parse_count, parse_cpu_list
 from suite.cache_cases import CACHE_CASES, CacheSettings, format_cache_case
 from suite.ceph import Ceph
@@ -33,7 +34,7 @@ from suite.toolchain_jobs import TOOLCHAIN_JOBS, install_toolchains
 
 DEFAULT_CPU_COUNT = 4
 JOBS = BASIC_JOBS | TOOLCHAIN_JOBS
-ALL_CACHE_CASES = CACHE_CASES | METADATA_CASES
+ALL_CACHE_CASES = CACHE_CASES | METADATA_CASES | ARCHIVE_CASES
 JOB_NAMES = (*JOBS, *ALL_CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 
