@@ -170,7 +170,7 @@ Result<void> export_to_standard_output(EventLoop& loop, std::shared_ptr<VolumeIo
                          [&](const ExportProgress& state) {
                            bar->show_bytes(state.data_bytes, state.total_data_bytes);
                          }});
-  const Result<void> output_result = (*output)->flush_bytes();
+  Result<void> output_result = (*output)->flush_bytes();
   RAMVOL_RETURN_IF_ERROR(progress);
   bar->show_bytes(progress->total_data_bytes, progress->total_data_bytes, /*is_final=*/true);
   bar.reset();

@@ -42,7 +42,8 @@ class JobDirectory {
   // its changes need not be saved. Those of any other volume must be.
   virtual Result<void> discard() = 0;
 
-  // These two are also valid after the end of the directory.
+  // These two are also valid after the end of the directory. The first call of get_activity() can
+  // make all later changes slower, so it must not precede the command's exit.
   [[nodiscard]] virtual DirectoryActivity get_activity() const = 0;
   // Returns the error that has ended the writer, or else the cause of the latest system call that
   // failed because of the volume.

@@ -105,7 +105,7 @@ std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t&
                     std::max<std::int64_t>(status.modification_time.seconds, 0),
                     mount.file_system.get_tree().get_inode(status.inode_id).get_link_target());
     for (const auto& [key, value] : mount.read_extended_attributes(status.inode_id)) {
-      text += key + "=" + value;
+      text += fmt::format("{}={}", key, value);
     }
     if (S_ISDIR(status.mode)) {
       text += describe_tree(mount, status.inode_id, max_size);
@@ -116,7 +116,7 @@ std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t&
   }
   std::string description;
   for (const auto& [name, text] : descriptions) {
-    description += name + "(" + text + ")";
+    description += fmt::format("{}({})", name, text);
   }
   return description;
 }

@@ -94,6 +94,15 @@ def test_bad_archive_imports_nothing(cluster, tmp_path):
                "only the first version remained")
 
 
+def test_cache_import_replaces_the_version_of_its_key(cluster, tmp_path):
+    for name, file_count in (("first", 2), ("second", 1)):
+        archive = create_random_archive(tmp_path / name, file_count, 1)
+        cluster.run("cache", "import", "key", "--size", "1MiB", input=archive)
+
+    extract_archive(cluster.run("cache", "export", "key").stdout, tmp_path / "copy")
+    assert describe_exact_tree(tmp_path / "copy") == describe_exact_tree(tmp_path / "second")
+
+
 def test_existing_name_and_missing_source_are_refused(cluster, tmp_path):
     archive = create_random_archive(tmp_path / "tree", 1, 1)
     cluster.create_volume("block", kind="block")
@@ -105,6 +114,21 @@ def test_existing_name_and_missing_source_are_refused(cluster, tmp_path):
         result = cluster.run(noun, "export", "missing", check=False)
         assert_error(result, "not_found")
         assert result.stdout == b""
+
+
+def test_tokens_need_only_the_rights_of_a_job(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "tree", 1, 1)
+    cluster.run("tenant", "create", "team", "--quota", "64MiB")
+    writer, _ = cluster.issue_token("--tenant", "team", "--read", "a*", "--write", "a*")
+    reader, _ = cluster.issue_token("--tenant", "team", "--read", "a*")
+
+    for index, command in enumerate((["volume"], ["volume", "--seal"], ["cache"])):
+        noun, name = command[0], f"a{index}"
+        arguments = (noun, "import", name, "--size", "1MiB", *command[1:])
+        assert_error(reader.run(*arguments, input=archive, check=False), "permission_denied")
+        writer.run(*arguments, input=archive)
+        extract_archive(reader.run(noun, "export", name).stdout, tmp_path / name)
+        assert describe_exact_tree(tmp_path / name) == describe_exact_tree(tmp_path / "tree")
 
 
 def test_streams_survive_the_death_of_every_daemon(cluster, tmp_path):

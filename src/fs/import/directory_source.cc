@@ -135,7 +135,7 @@ Result<InodeId> DirectorySource::import_inode(VolumeBuilder& builder, int descri
   }
   const Result<ImportedInode> inode = read_local_inode(descriptor, status);
   RAMVOL_RETURN_IF_ERROR(inode);
-  const Result<InodeId> inode_id = builder.add_inode(*inode);
+  Result<InodeId> inode_id = builder.add_inode(*inode);
   RAMVOL_RETURN_IF_ERROR(inode_id);
   if (has_other_names) {
     linked_inode_ids_.emplace(status.st_ino, *inode_id);

@@ -1,7 +1,8 @@
 // Writes a whole tree into an empty volume that nobody else can read yet.
 //
 // File data goes out in full batches as it arrives. The metadata stays in memory, and is written
-// once at the end, so the volume is an empty file system until the last batch. Not thread-safe.
+// once at the end, so the volume is an empty file system until it has the whole tree. Not
+// thread-safe.
 #pragma once
 
 #include <memory>

@@ -19,11 +19,12 @@ struct DigestPartHeader {
   std::uint64_t offset;
 };
 
-FileDescriptor open_file_handle(int root, const std::string& handle) {
+FileDescriptor open_file_handle(int root, const std::string& handle,
+                                int flags = O_RDONLY | O_NONBLOCK) {
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
   handle.copy(buffer.data(), buffer.size());
-  return FileDescriptor(open_by_handle_at(root, reinterpret_cast<file_handle*>(buffer.data()),
-                                          O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  return FileDescriptor(
+      open_by_handle_at(root, reinterpret_cast<file_handle*>(buffer.data()), flags | O_CLOEXEC));
 }
 
 }  // namespace
@@ -43,8 +44,13 @@ FileDigester::FileDigester(int root, const DigestKey& key)
 
 std::optional<FileDigest> FileDigester::read_file(const std::string& handle,
                                                   const PartHandler& handle_part) {
-  FileDescriptor file;
+  // Opening a FIFO for reading would wake a writer that waits for its real reader.
   struct stat status{};
+  if (fstat(open_file_handle(root_, handle, O_PATH).get(), &status) != 0 ||
+      !S_ISREG(status.st_mode)) {
+    return std::nullopt;
+  }
+  FileDescriptor file;
   return compute_digest(handle, handle_part, file, status);
 }
 
@@ -63,7 +69,7 @@ std::optional<FileDigest> FileDigester::compute_digest(const std::string& handle
                                                        const PartHandler& handle_part,
                                                        FileDescriptor& file, struct stat& status) {
   file = open_file_handle(root_, handle);
-  if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
+  if (fstat(file.get(), &status) != 0) {
     return std::nullopt;
   }
   const Result<std::vector<Extent>> extents = list_data_extents(file.get(), status);

@@ -43,7 +43,7 @@ class FileDigester {
   // can be read to its end. The file is closed during `handle_part`, so a deletion can free its
   // space at once.
   std::optional<FileDigest> read_file(const std::string& handle, const PartHandler& handle_part);
-  // Returns the attributes of the file, if it has that digest.
+  // Returns the attributes of the file, if it still has the `digest` from read_file().
   std::optional<ImportedInode> verify_file(const std::string& handle, const FileDigest& digest);
 
  private:

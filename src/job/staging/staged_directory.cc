@@ -98,7 +98,8 @@ void StagedDirectory::update_limits() {
   const TmpfsCounts new_limits = compute_tmpfs_limits(volume_size_bytes_, usage);
   if (should_update_limits(usage, limits, new_limits) && mount_->set_limits(new_limits) &&
       has_reached_limit(mount_->read_state().usage, limits)) {
-    activity_.last_refusal_time = poll_time_;
+    read_changes(poll_time_);
+    activity_.last_refusal_time = activity_.last_change_time;
   }
 }
 

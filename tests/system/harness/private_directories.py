@@ -7,11 +7,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.files import CAN_STAGE
 from harness.front_ends import FrontEnd, is_mounted, mount_volume, run_front_end
 from harness.programs import run_command
 
 # For each kind, the option of `ramvol run` that mounts it, and the suffix of its argument.
 PRIVATE_KINDS = {"cache": ("--cache", ""), "unstaged-output": ("--output", ":no-staging")}
+if CAN_STAGE:
+    PRIVATE_KINDS["staged-output"] = ("--output", "")
 
 
 @dataclasses.dataclass

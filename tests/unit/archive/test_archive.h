@@ -46,7 +46,7 @@ inline std::string make_member(char type, std::string_view path, std::string_vie
 inline std::string make_pax_header(const std::vector<std::pair<std::string, std::string>>& fields) {
   std::string records;
   for (const auto& [key, value] : fields) {
-    const std::string text = " " + key + "=" + value + "\n";
+    const std::string text = fmt::format(" {}={}\n", key, value);
     std::size_t length = text.size();
     while (length != text.size() + std::to_string(length).size()) {
       ++length;

@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,8 +16,8 @@ from harness import sample_tree
 from harness.files import MIB, assert_errno, requires_staging
 from harness.front_ends import is_mounted, mount_volume
 from harness.processes import kill_processes, list_process_tree, pause_processes
-from harness.programs import RAMVOL, assert_error, run_command
-from harness.waiting import wait_until
+from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.waiting import FAILOVER_SECONDS, wait_until
 
 pytestmark = requires_staging
 SIZE_BYTES = 256 * MIB
@@ -35,8 +36,9 @@ def directory(cluster):
         run_command("umount", "--lazy", path)
 
 
-def get_file_system_type(directory):
-    return run_command("stat", "--file-system", "--format=%T", directory).stdout.decode().strip()
+def is_staged(directory):
+    lines = Path("/proc/self/mountinfo").read_text().splitlines()
+    return any(f" {directory} " in line and " - tmpfs ramvol:" in line for line in lines)
 
 
 def run_job(cluster, directory, *command, options="", name="out", **run_options):
@@ -47,13 +49,13 @@ def run_job(cluster, directory, *command, options="", name="out", **run_options)
 class WaitingJob:
     """Its command succeeds at the end of its input. The test writes its directory."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, command=("sh", "-c", "echo ready; cat")):
         self.process, self.log_path = cluster.spawn(
-            "run", "--output", f"out:{directory}:size={SIZE_BYTES}", "--", "sh", "-c",
-            "echo ready; cat", stdin=subprocess.PIPE,
+            "run", "--output", f"out:{directory}:size={SIZE_BYTES}", "--", *command,
+            stdin=subprocess.PIPE,
         )
         wait_until(lambda: "ready" in self.log_path.read_text(), "the command had started")
-        assert get_file_system_type(directory) == "tmpfs"
+        assert is_staged(directory)
 
     def finish_command(self):
         self.process.stdin.close()
@@ -168,6 +170,30 @@ def test_early_upload_is_replaced_after_changes_without_an_event(cluster, direct
         assert (reader.path / "file").read_bytes() == bytes(8 * MIB - 1) + b"\1"
 
 
+FIFO_SCRIPT = """
+import os, select, sys
+os.chdir(sys.argv[1])
+os.mkfifo("fifo")
+os.close(os.open("fifo", os.O_RDWR))
+with open("marker", "wb") as marker:
+    marker.write(bytes(4 << 20))
+if os.fork() == 0:
+    os.write(os.open("fifo", os.O_WRONLY), b"message")
+    os._exit(0)
+print("ready", flush=True)
+sys.stdin.read()
+reader = os.open("fifo", os.O_RDONLY | os.O_NONBLOCK)
+assert select.select([reader], [], [], 10)[0] and os.read(reader, 100) == b"message"
+"""
+
+
+def test_early_upload_does_not_wake_the_writer_of_a_fifo(cluster, directory):
+    job = WaitingJob(cluster, directory, (sys.executable, "-c", FIFO_SCRIPT, directory))
+    wait_until(lambda: get_stored_bytes(cluster) >= 3 * MIB, "the later file was uploaded")
+
+    assert job.finish_command()[0] == 0, job.log_path.read_text()
+
+
 # Repeats each step until ENOSPC has lasted for several updates of the limits.
 FILLING_SCRIPT = """
 import errno, os, sys, time
@@ -224,7 +250,7 @@ def test_killed_run_leaves_no_writable_directory_and_its_retry_starts_empty(clus
     with pause_processes(processes, may_exit=True):  # No helper can clean up.
         kill_processes(processes)
 
-    wait_until(lambda: get_file_system_type(directory) != "tmpfs", "the tmpfs was detached")
+    wait_until(lambda: not is_staged(directory), "the tmpfs was detached")
     for create in (lambda path: path.write_bytes(b"lost"), lambda path: path.mkdir()):
         with assert_errno(errno.ENOENT, errno.EROFS):
             create(directory / "file")
@@ -245,6 +271,20 @@ def test_bind_mount_takes_no_write_after_the_job(cluster, directory):
 
     assert job.finish_command()[0] == 0
     assert b"Read-only file system" in holder.communicate(timeout=30)[1]
+
+
+def test_mount_propagates_and_leaves_nothing_in_a_shared_namespace(cluster, directory):
+    script = f"""
+    mount --make-rshared /; mkdir $0 $0.peer; mount --bind $0 $0; mount --bind $0 $0.peer
+    {RAMVOL} run --output out:$0/job:size=256MiB -- touch $0.peer/job/file
+    grep -c "$0.*/job" /proc/self/mountinfo || true
+    """
+    result = run_command("unshare", "--mount", "sh", "-ec", script, directory,
+                         env=cluster.environment)
+
+    assert result.stdout == b"0\n"
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert os.listdir(reader.path) == ["file"]
 
 
 def test_other_mounts_are_refused_on_and_inside_it(cluster, directory):
@@ -302,6 +342,17 @@ def test_cancellation_ends_the_import(cluster, directory):
     assert_unpublished(cluster)
 
 
+@pytest.mark.long_fault
+def test_lapsed_attachment_ends_the_writes_and_publishes_nothing(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    with pause_processes([job.process]):
+        time.sleep(FAILOVER_SECONDS + 1)
+
+    wait_until(lambda: os.statvfs(directory).f_flag & os.ST_RDONLY, "the tree was frozen")
+    assert job.finish_command()[0] == EXIT_CODES["expired"], job.log_path.read_text()
+    assert_unpublished(cluster)
+
+
 def test_import_survives_the_death_of_every_daemon(cluster, directory):
     job = WaitingJob(cluster, directory)
     node_names = [node["name"] for node in cluster.list_nodes()]
@@ -322,9 +373,9 @@ def test_steps_publish_only_without_a_writer_and_clean_up_after_a_kill(cluster, 
     directory.mkdir()
     mount_command = ("mount", "--output", "out", directory, "--size", SIZE_BYTES)
     process, _ = cluster.spawn(*mount_command)
-    wait_until(lambda: get_file_system_type(directory) == "tmpfs", "the directory was mounted")
+    wait_until(lambda: is_staged(directory), "the directory was mounted")
     kill_processes([process])
-    wait_until(lambda: get_file_system_type(directory) != "tmpfs", "the tmpfs was detached")
+    wait_until(lambda: not is_staged(directory), "the tmpfs was detached")
     assert_error(cluster.run("unmount", directory, "--publish", check=False), "unknown_outcome")
     assert not is_mounted(directory)
 
