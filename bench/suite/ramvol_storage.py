@@ -3,7 +3,7 @@
 import contextlib
 import os
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 from suite.cluster import Client
@@ -61,10 +61,6 @@ class Ramvol(Storage):
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
         """The options `output` and `cache` select a private directory instead of a volume."""
         name = self.client.generate_volume_name()
-        if "overlay" in options:
-            volume = OverlayVolume(self.client, name, create_directory(stack))
-            stack.callback(lambda: [self._delete_volume(layer) for layer in volume.layer_names])
-            return volume
         kind = next((option for option in options if option in PRIVATE_KINDS), "volume")
         stack.callback(self._delete_cache if kind == "cache" else self._delete_volume, name)
         flags = [f"--{option}" for option in options if option not in ("default", *PRIVATE_KINDS)]
@@ -112,33 +108,3 @@ class RamvolVolume(Volume):
     def seal(self) -> None:
         if self.kind not in PRIVATE_KINDS:
             self.client.run_ramvol("volume", "seal", self.name)
-
-
-@dataclass(frozen=True)
-class OverlayVolume(Volume):
-    """A prototype of a staged cache: overlayfs with a tmpfs over the sealed earlier layers.
-
-    Each writable mount publishes its upper directory as the next layer. Needs root.
-    """
-
-    client: Client
-    name: str
-    directory: Path
-    layer_names: list[str] = field(default_factory=list)
-
-    def open(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
-        path, staging = self.directory / "merged", self.directory / "staging"
-        path.mkdir(exist_ok=True)
-        arguments = [f"--volume={name}:{self.directory / name}:ro" for name in self.layer_names]
-        lower = ":".join(f"{self.directory / name}/upper" for name in reversed(self.layer_names))
-        mount = f"mount -t overlay none {path} -o redirect_dir=on,lowerdir={lower}"
-        if is_read_only:
-            script = f"{mount}:{path}"
-        else:
-            self.layer_names.append(f"{self.name}.{len(self.layer_names)}")
-            arguments.append(f"--output={self.layer_names[-1]}:{staging}")
-            script = f"mkdir {staging}/upper {staging}/work; " + (
-                f"{mount},index=on,volatile,upperdir={staging}/upper,workdir={staging}/work"
-                if lower else f"mount --bind {staging}/upper {path}")
-        return Access(path, [*self.client.build_command("run", *arguments, "--"),
-                             "unshare", "--mount", "sh", "-ec", f'{script}; exec "$@"', "sh"])
