@@ -79,8 +79,8 @@ class SealedReads:
     def publish_tree(self, source: Path) -> None:
         directory = create_directory(self.stack)
         mount = f"{VOLUME_NAME}:{directory}"
-        options = ["--cache", mount] if self.arguments.cache else ["--volume", mount, "--async",
-                                                                   "--seal"]
+        options = (["--cache", f"{mount}:required"] if self.arguments.cache
+                   else ["--volume", mount, "--async", "--seal"])
         size_bytes = 2 * self.arguments.bytes + 8192 * self.arguments.files + 2**20
         self.client.run_ramvol("run", *options, "--size", size_bytes, "--",
                                "cp", "-r", f"{source}/.", directory)
@@ -94,8 +94,8 @@ class SealedReads:
 
     def time_job(self, node_name: str, directory: Path) -> float:
         mount = f"{VOLUME_NAME}:{directory}"
-        options = ["--cache", f"{mount}:no-save"] if self.arguments.cache else ["--volume",
-                                                                                f"{mount}:ro"]
+        options = (["--cache", f"{mount}:no-save,required"] if self.arguments.cache
+                   else ["--volume", f"{mount}:ro"])
         start_time = time.monotonic()
         prefix = self.fleet.hosts[node_name].command_prefix
         output = run_command(*prefix, *self.client.build_command(
@@ -113,9 +113,12 @@ class SealedReads:
             "--duration", f"{self.arguments.write_seconds}s")
         process = subprocess.Popen(["nice", "-n", "-10", *command], text=True,
                                    stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        if not any(line.startswith("Measuring for") for line in process.stderr or ()):
-            raise BenchmarkError("`ramvol bench` has ended before its measured period")
-        return process
+        messages = ""
+        for line in process.stderr or ():
+            if line.startswith("Measuring for"):
+                return process
+            messages += line
+        raise BenchmarkError(f"`ramvol bench` has ended before its measured period: {messages}")
 
     def run_pass(self) -> dict[str, float]:
         node_names = self.list_job_nodes()

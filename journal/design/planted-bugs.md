@@ -58,6 +58,8 @@ cores, nearly all of it compiling.
 | `confirm_follower_read_alone` | `FiveVoters.ServeNoReadThroughAFollowerOfADeposedLeader` (new) | none |
 | `serve_corrupt_page` | `PageState.IsRepairedBeforeAPartOfACorruptPageIsServed` (new) | 55 |
 | `repair_with_another_version` | `PageState.IsNotRepairedWithAnotherVersionOfThePage` (new) | none |
+| `serve_cached_read_without_key`, `keep_expired_permit`, `share_permit_between_tokens` | `NodeCacheAccess` | Not run |
+| `join_fetch_of_higher_tier`, `serve_unverified_cached_page` | `NodeCacheOwners` | Not run |
 | `keep_bytes_of_reused_page` | Random seeds | 0 |
 | `report_timeout_as_refusal` | `CommitRules.ReportAWriteWithoutAResponseAsUnknown` (new) | 44 |
 | `commit_unmatched_entries` | Random seeds | 0 |

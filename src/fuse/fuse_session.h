@@ -103,6 +103,9 @@ class FuseSession {
 
   // Must precede each of the next three. See AbortWatchdog.
   void start_abort_watchdog(EventLoop& loop);
+  [[nodiscard]] bool has_abort_watchdog() const {
+    return abort_watchdog_ && !abort_watchdog_->has_spawn_failed();
+  }
 
   // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
   // or an errno value. Waits for the pages' locks, so it is for another thread.

@@ -73,6 +73,17 @@ bool ChunkCache::has_complete_chunk(const Extent& range, std::uint64_t version) 
          chunk->second.version == version;
 }
 
+void ChunkCache::visit_later_chunks(InodeId inode_id, std::size_t max_count,
+                                    ChunkVisitor visitor) const {
+  const std::uint64_t first_number = chunks_.upper_bound({inode_id, 0})->second.sequence_number;
+  for (auto entry = complete_keys_.upper_bound(first_number);
+       entry != complete_keys_.end() && max_count-- > 0; ++entry) {
+    const auto& [later_id, end_offset] = entry->second;
+    const Chunk& chunk = chunks_.at(entry->second);
+    visitor({later_id, chunk.offset, end_offset - chunk.offset}, chunk.version, chunk.data);
+  }
+}
+
 bool ChunkCache::await_range(const Extent& range, const std::function<void()>& callback) {
   for (auto chunk = chunks_.upper_bound({range.stream_id, range.offset});; ++chunk) {
     if (!chunk->second.data) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <memory>
@@ -34,6 +35,12 @@ class ChunkCache {
 
   // Returns whether one complete chunk of `version` is exactly `range`.
   [[nodiscard]] bool has_complete_chunk(const Extent& range, std::uint64_t version) const;
+
+  // Visits up to `max_count` complete chunks that were added after the first chunk of the
+  // file, which must exist. `visitor` gets their range, version and data, and must not use this.
+  using ChunkVisitor =
+      absl::FunctionRef<void(const Extent&, std::uint64_t, const std::shared_ptr<std::byte[]>&)>;
+  void visit_later_chunks(InodeId inode_id, std::size_t max_count, ChunkVisitor visitor) const;
 
   // For these two, chunks must cover `range`. The first returns false if all of them are complete,
   // and otherwise runs `callback` when one more is. The second needs them complete.

@@ -57,6 +57,33 @@ bool Prefetcher::is_file_prefetched(InodeId inode_id) const {
          cache_.has_complete_chunk({inode_id, 0, inode->attributes.size}, inode->version);
 }
 
+bool Prefetcher::has_started_file(InodeId inode_id) const {
+  const Inode* inode = file_system_.get_tree().find_inode(inode_id);
+  return is_prefetchable(inode) && is_cached(*inode, {inode_id, 0, 1});
+}
+
+void Prefetcher::visit_following_files(InodeId inode_id, std::size_t max_count,
+                                       absl::FunctionRef<void(PrefetchedFile)> visitor) const {
+  cache_.visit_later_chunks(
+      inode_id, max_count, [&](const Extent& range, std::uint64_t version, const auto& data) {
+        const Inode* inode = file_system_.get_tree().find_inode(range.stream_id);
+        if (is_prefetchable(inode) && inode->version == version && range.offset == 0 &&
+            range.length == inode->attributes.size) {
+          visitor({range.stream_id, range.length, data});
+        }
+      });
+}
+
+void Prefetcher::release_file(InodeId inode_id) {
+  const Inode* inode = file_system_.get_tree().find_inode(inode_id);
+  const Extent range{inode_id, 0, inode != nullptr ? inode->attributes.size : 0};
+  if (inode != nullptr && cache_.has_complete_chunk(range, inode->version)) {
+    cache_.consume_range(range, [](const FileResult<Bytes>& /*data*/) {});
+    add_hit_credit(*inode);
+    prefetch_neighbours(/*may_evict=*/false);
+  }
+}
+
 void Prefetcher::read_file(InodeId inode_id, std::uint64_t offset, std::size_t length,
                            FileCallback<Bytes> callback) {
   const Extent range{inode_id, offset, length};
@@ -152,13 +179,20 @@ std::size_t Prefetcher::count_first_read(const Inode& inode) {
              : 0;
 }
 
+void Prefetcher::add_hit_credit(const Inode& inode) {
+  const std::size_t used_bytes =
+      ChunkCache::get_cost(std::min<std::uint64_t>(inode.attributes.size, kKernelReadBytes));
+  credit_bytes_ = std::min(credit_bytes_ + kGrowthFactor * used_bytes, kMaxCreditBytes);
+}
+
 // Only a miss may evict, because otherwise the prefetching would overtake its own unread chunks.
 void Prefetcher::record_first_read(const Inode& inode, bool is_hit) {
   const std::size_t miss_credit_bytes = count_first_read(inode);
-  const std::size_t used_bytes =
-      ChunkCache::get_cost(std::min<std::uint64_t>(inode.attributes.size, kKernelReadBytes));
-  credit_bytes_ = std::min(
-      credit_bytes_ + (is_hit ? kGrowthFactor * used_bytes : miss_credit_bytes), kMaxCreditBytes);
+  if (is_hit) {
+    add_hit_credit(inode);
+  } else {
+    credit_bytes_ = std::min(credit_bytes_ + miss_credit_bytes, kMaxCreditBytes);
+  }
   if (is_hit || credit_bytes_ < kPageSize) {
     cursor_.record_access(inode);
   } else {

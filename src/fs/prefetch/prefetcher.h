@@ -14,6 +14,12 @@
 
 namespace ramvol {
 
+struct PrefetchedFile {
+  InodeId inode_id;
+  std::size_t size;
+  std::shared_ptr<const std::byte[]> data;
+};
+
 class Prefetcher {
  public:
   static constexpr std::size_t kDefaultCapacityBytes = 64 * kMiB;
@@ -33,6 +39,15 @@ class Prefetcher {
   // kMaxTransferBytes completes inside the call.
   [[nodiscard]] bool is_file_prefetched(InodeId inode_id) const;
 
+  // The next three let a writer or the reader of a sealed volume pass files on before their reads.
+  // Returns whether the start of the file is prefetched or on its way.
+  [[nodiscard]] bool has_started_file(InodeId inode_id) const;
+  // Visits up to `max_count` whole files that were prefetched after such a file, in that order.
+  void visit_following_files(InodeId inode_id, std::size_t max_count,
+                             absl::FunctionRef<void(PrefetchedFile)> visitor) const;
+  // Drops such a file, if it is still here, and counts it as read.
+  void release_file(InodeId inode_id);
+
  private:
   struct Stream {
     std::uint64_t version = 0;
@@ -49,6 +64,7 @@ class Prefetcher {
   void prefetch_stream(const Inode& inode, const Extent& range);
   // Returns the credit that the read earns if it is a miss.
   std::size_t count_first_read(const Inode& inode);
+  void add_hit_credit(const Inode& inode);
   void record_first_read(const Inode& inode, bool is_hit);
   void prefetch_neighbours(bool may_evict);
   bool fetch_chunk(const Inode& inode, std::uint64_t offset, std::size_t length, bool may_evict);

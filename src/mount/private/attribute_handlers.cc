@@ -78,6 +78,7 @@ void change_attributes(const FuseRequest& request, InodeId inode_id,
 void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* values, int fields,
                     fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
+  get_mount(request).end_preloading(inode_id);
   const FileResult<AttributeChange> change =
       apply_set_id_rules(request, inode_id, decode_attribute_change(*values, fields),
                          (fields & FUSE_SET_ATTR_KILL_SUID) != 0);

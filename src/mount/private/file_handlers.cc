@@ -36,8 +36,12 @@ void prepare_caches(PrivateMount& mount, InodeId inode_id, int open_flags) {
     inode.attribute_validity.record_modification(mount.loop.get_time());
     mount.session->invalidate_attributes(inode_id);
   }
-  if ((open_flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY && inode.open_count == 0 &&
-      !inode.has_been_read && mount.store_small_file(status)) {
+  if ((open_flags & (O_ACCMODE | O_DIRECT)) != O_RDONLY || inode.open_count > 0 ||
+      inode.has_been_read) {
+    return;
+  }
+  mount.preloader->record_first_read(inode_id);
+  if (mount.store_small_file(status)) {
     mount.inodes.get_inode(inode_id).record_read({inode_id, 0, status.size});
   }
 }
@@ -45,6 +49,7 @@ void prepare_caches(PrivateMount& mount, InodeId inode_id, int open_flags) {
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   PrivateMount& mount = get_mount(request);
+  mount.end_preloading(inode_id);
   mount.page_cache_guard->await_killed_writes([=, &mount, open_flags = file_info->flags] {
     if (const int error = check_open(mount, inode_id, open_flags); error != 0) {
       request.reply_error(error);

@@ -72,6 +72,7 @@ struct PrivateInode {
   std::optional<pid_t> querying_thread_id;  // 0 for several.
   pid_t extending_thread_id = 0;            // Of the last call that raised the size.
   bool may_be_extending = false;            // That call may not have raised the kernel's size yet.
+  bool may_be_preloaded = true;             // Until its first open or change of attributes.
   bool has_been_read = false;               // Since the last change of the data.
   bool has_lost_stores = false;             // The file was incomplete after its last write-back.
   // A write-back has ended inside a page since the last write or fsync.

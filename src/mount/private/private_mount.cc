@@ -56,12 +56,28 @@ Result<void> PrivateMount::start() {
     return make_system_error("start the helper threads of directory=" + options.directory);
   }
   page_cache_guard = std::move(*guard);
+  const auto may_store = [this](InodeId inode_id) {
+    const PrivateInode& inode = inodes.get_inode(inode_id);
+    return inode.reference_count > 0 && inode.may_be_preloaded && !inode.may_have_old_attributes;
+  };
+  const auto record_store = [this](InodeId inode_id, std::uint64_t size) {
+    inodes.get_inode(inode_id).record_read({inode_id, 0, size});
+  };
+  preloader = std::make_unique<PagePreloader>(loop, *session, *prefetcher,
+                                              PagePreloader::Hooks{may_store, record_store});
   return watch_requests();
+}
+
+// Without an open, no request holds the lock of a page, so a store waits for no reply.
+void PrivateMount::end_preloading(InodeId inode_id) {
+  preloader->end_store(inode_id);
+  inodes.get_inode(inode_id).may_be_preloaded = false;
 }
 
 // The guard's completions start changes, so it comes first.
 Time PrivateMount::poll() {
   poll_memory_reserve();
+  preloader->poll();
   if (!std::exchange(observes_path_walks_, options.needs_path_walks()) && observes_path_walks_) {
     session->invalidate_attributes(kRootInodeId);
   }
@@ -72,7 +88,7 @@ Time PrivateMount::poll() {
 // dirty page. has_writable_files() then forbids the publication.
 Result<void> PrivateMount::stop() {
   file_system->stop_copy();
-  while (!page_cache_guard->stop()) {
+  while (!std::min(page_cache_guard->stop(), preloader->stop())) {
     loop.run_once();
   }
   RAMVOL_RETURN_IF_ERROR(drain_all_requests());

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "mount/fuse_request.h"
+#include "mount/page_preloader.h"
 #include "mount/private/page_cache_guard.h"
 #include "mount/private/private_inodes.h"
 #include "mount/writable/writable_mount.h"
@@ -32,6 +33,9 @@ class PrivateMount final : public WritableMount {
 
   // Like select_attribute_timeout(), for the reply to FUSE_SETATTR or FUSE_LINK.
   Duration select_changed_attribute_timeout(const FileStatus& status, pid_t thread_id);
+  // Call it first for each open and each change of attributes. No preloaded page arrives
+  // afterwards.
+  void end_preloading(InodeId inode_id);
   // Call it before a change of a file's data.
   PrivateInode& record_modification(InodeId inode_id);
   // Call it with the status after each write-back. Reports a file that has become incomplete.
@@ -44,6 +48,7 @@ class PrivateMount final : public WritableMount {
 
   PrivateInodes inodes;
   std::unique_ptr<PageCacheGuard> page_cache_guard;  // start() creates it.
+  std::unique_ptr<PagePreloader> preloader;          // The same.
 
  private:
   PrivateMount(const MountContext& context, FileClock clock);

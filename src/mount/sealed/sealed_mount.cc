@@ -31,8 +31,12 @@ void decline_open(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, std::size_t length, off_t offset,
                  fuse_file_info* /*file_info*/) {
   const FuseRequest request(handle);
-  request.get_backend().prefetcher->read_file(inode_id, offset, length,
-                                              request.make_callback(&FuseRequest::reply_data));
+  auto& mount = static_cast<SealedMount&>(request.get_backend());
+  if (offset == 0) {
+    mount.preloader->record_first_read(inode_id);
+  }
+  mount.prefetcher->read_file(inode_id, offset, length,
+                              request.make_callback(&FuseRequest::reply_data));
 }
 
 }  // namespace
@@ -50,7 +54,33 @@ Result<void> SealedMount::start() {
   operations.getattr = handle_getattr;
   operations.open = operations.opendir = decline_open;
   operations.read = handle_read;
-  return mount_directory(operations).and_then([this] { return watch_requests(); });
+  RAMVOL_RETURN_IF_ERROR(mount_directory(operations));
+  preloader = std::make_unique<PagePreloader>(
+      loop, *session, *prefetcher,
+      PagePreloader::Hooks{.may_store = [this](InodeId) { return may_block_in_store(); },
+                           .record_store = [](InodeId, std::uint64_t) {}});
+  return watch_requests();
+}
+
+// This mount sees no open, so a store can wait for a page that an unanswered read has locked. After
+// SIGKILL, only the watchdog could end that wait.
+bool SealedMount::may_block_in_store() {
+  if (!std::exchange(has_requested_watchdog_, true)) {
+    session->start_abort_watchdog(loop);
+  }
+  return session->has_abort_watchdog();
+}
+
+Result<void> SealedMount::stop() {
+  while (!preloader->stop()) {
+    loop.run_once();
+  }
+  return drain_requests();
+}
+
+Time SealedMount::poll() {
+  preloader->poll();
+  return std::min(file_system->poll(), session->poll());
 }
 
 }  // namespace ramvol

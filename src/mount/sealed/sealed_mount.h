@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/mount_backend.h"
+#include "mount/page_preloader.h"
 
 namespace ramvol {
 
@@ -11,8 +12,15 @@ class SealedMount final : public MountBackend {
   SealedMount(const MountContext& context, std::unique_ptr<FileSystem> loaded_file_system);
 
   Result<void> start() override;
-  Result<void> stop() override { return drain_requests(); }
-  Time poll() override { return std::min(file_system->poll(), session->poll()); }
+  Result<void> stop() override;
+  Time poll() override;
+
+  std::unique_ptr<PagePreloader> preloader;  // start() creates it.
+
+ private:
+  bool may_block_in_store();
+
+  bool has_requested_watchdog_ = false;
 };
 
 }  // namespace ramvol
