@@ -6,6 +6,7 @@ Needs root. docs/benchmarks.md describes the jobs and the method.
 
 import argparse
 import contextlib
+import dataclasses
 import functools
 import os
 import socket
@@ -71,6 +72,8 @@ def parse_arguments() -> argparse.Namespace:
              "job's CPUs (default: %(default)s)")
     add("--no-clean-up", action="store_true",
         help="a whole job leaves its tree, instead of only its archive")
+    add("--readers", type=parse_count, default=0,
+        help="read-only mounts of the job's volume on another host; leased with ramvol:lease")
     add("--no-local-node", action="store_true", help="the job's host runs no server")
     add("--hosts", type=lambda text: [socket.gethostbyname(name) for name in text.split(",")],
         help="use separate machines: the job's, then the 2 others (3 with --no-local-node). "
@@ -145,6 +148,9 @@ def prepare_job(arguments: argparse.Namespace, runner: Runner, storage: dict[str
     job = JOBS[job_name](inputs, arguments.files)
     if arguments.no_clean_up:
         job = remove_clean_up(job)
+    if arguments.readers:
+        job = dataclasses.replace(job, reader_count=arguments.readers,
+                                  warm_up_script=job.warm_up_script or "true")
     systems = {}
     for system in arguments.systems:
         name, _, options = system.partition(":")

@@ -19,6 +19,8 @@ FULL_FILE_COUNT = 2500
 LARGE_FILE_BYTES = 500_000_000
 UNPACKED_FILE_COUNT = 50_000
 MEDIAN_UNPACKED_FILE_BYTES = 7200  # The mean is 20 KB.
+APPEND_COUNT = 10_000
+BUSY_WRITER_SCRIPT = "while :; do echo $((++i)) >>log; echo $i >state-$((i % 100)); done"
 READ_TREE_SCRIPT = "find . -type f -exec cksum {} +"
 # $IS_LENIENT is the command true or false. On GlusterFS and CephFS, tar reports that files changed
 # while it read them. On SeaweedFS, rm can leave a directory that is not empty.
@@ -42,6 +44,11 @@ class Job:
     # If set, this untimed script prints the job's output instead, through a new mount.
     output_script: str = ""
     is_sealed_for_output: bool = False  # A live volume's reader is too slow for a large tree.
+    # If set, another host runs this beside the steps, through a writable mount.
+    busy_writer_script: str = ""
+    # So many read-only mounts on another host run reader_script beside the steps.
+    reader_count: int = 0
+    reader_script: str = "while stat . >/dev/null; do sleep 1; done"
     transferred_bytes: int = 0  # For the plain TCP reference.
 
 
@@ -161,6 +168,26 @@ def create_tree_read(inputs: Path, file_count: int, is_sealed: bool, stride: int
                transferred_bytes=sum(len(files[path]) for path in paths))
 
 
+def create_repeated_read(inputs: Path, file_count: int, is_sealed: bool = False,
+                         busy_writer_script: str = "") -> Job:
+    job = create_tree_read(inputs, file_count, is_sealed)
+    script = READ_TREE_SCRIPT.replace("find .", "find ./tree")
+    expected = run_command("sh", "-c", script, cwd=inputs / "expected")
+    return dataclasses.replace(
+        job, steps={"read": f'{script} | tee "$TMPDIR/first"',
+                    "again": f'{script} | cmp - "$TMPDIR/first"'},
+        check_output=functools.partial(check_lines, expected),
+        busy_writer_script=busy_writer_script)
+
+
+def create_appends(inputs: Path, file_count: int) -> Job:
+    count = scale_count(APPEND_COUNT, file_count)
+    return Job({"append": f"for ((i = 0; i < {count}; ++i)); do echo $i; done >>log"},
+               functools.partial(check_lines, "\n".join(map(str, range(count)))),
+               warm_up_script=": >log", output_script="cat log", reader_count=2,
+               reader_script="exec sleep infinity <log")
+
+
 def create_large_transfer(inputs: Path, file_count: int, is_read: bool) -> Job:
     (inputs / "large").write_bytes(os.urandom(LARGE_FILE_BYTES))
     write_script = 'dd if="$INPUTS/large" of=large bs=1M conv=fsync status=none'
@@ -203,6 +230,10 @@ BASIC_JOBS: dict[str, Callable[[Path, int], Job]] = {
     "read-sealed": functools.partial(create_tree_read, is_sealed=True),
     "read-sparse": functools.partial(create_tree_read, is_sealed=True, stride=100),
     "read-unsealed": functools.partial(create_tree_read, is_sealed=False),
+    "reread": create_repeated_read,
+    "reread-sealed": functools.partial(create_repeated_read, is_sealed=True),
+    "reread-busy": functools.partial(create_repeated_read, busy_writer_script=BUSY_WRITER_SCRIPT),
+    "append": create_appends,
     "write-large": functools.partial(create_large_transfer, is_read=False),
     "read-large": functools.partial(create_large_transfer, is_read=True),
 }

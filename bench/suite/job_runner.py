@@ -66,6 +66,7 @@ class Runner:
             volume.seal()
         records = create_public_directory(stack)
         with contextlib.ExitStack() as run_stack:
+            self._start_neighbours(run_stack, job, volume)
             access = volume.open(run_stack, is_read_only=bool(job.setup_script))
             if self.is_traced:
                 fuse_trace.start_recording(run_stack, records / "trace")
@@ -102,6 +103,17 @@ class Runner:
             self._run_script(script, inputs, access, records)
             output = (records / "output").read_bytes()
         return output
+
+    def _start_neighbours(self, stack: contextlib.ExitStack, job: Job, volume: Volume) -> None:
+        """Start the job's busy writer and readers, and wait until each has its mount."""
+        scripts = [(job.reader_script, True)] * job.reader_count
+        scripts += [(job.busy_writer_script, False)] if job.busy_writer_script else []
+        markers = create_public_directory(stack)
+        for index, (script, is_read_only) in enumerate(scripts):
+            access = volume.open_neighbour(stack, is_read_only)
+            marker = markers / str(index)
+            start_server(stack, marker.exists, *access.command_prefix, "bash", "-ec",
+                         f"cd {access.path}; : >{marker}; {script}")
 
     def _start_spinners(self, stack: contextlib.ExitStack) -> list[int]:
         """They share the job's session, cgroup, priority and CPUs."""

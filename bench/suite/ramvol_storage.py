@@ -3,7 +3,7 @@
 import contextlib
 import os
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from suite.cluster import Client
@@ -59,15 +59,19 @@ class Ramvol(Storage):
                    "all nodes had joined")
 
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
-        """The options `output` and `cache` select a private directory instead of a volume."""
+        """The options `output` and `cache` select a private directory instead of a volume.
+
+        With `lease`, each reader has a read lease.
+        """
         name = self.client.generate_volume_name()
         kind = next((option for option in options if option in PRIVATE_KINDS), "volume")
         stack.callback(self._delete_cache if kind == "cache" else self._delete_volume, name)
-        flags = [f"--{option}" for option in options if option not in ("default", *PRIVATE_KINDS)]
+        flags = [f"--{option}" for option in options
+                 if option not in ("default", "lease", *PRIVATE_KINDS)]
         path = create_directory(stack)
         os.chown(path, self._job_user_id, self._job_user_id)
         return RamvolVolume(self.client, kind, name, path, flags, self._job_user_id,
-                            self._remote_prefix)
+                            self._remote_prefix, "ro,lease" if "lease" in options else "ro")
 
     def _delete_cache(self, key: str) -> None:
         if any(cache["key"] == key for cache in self.client.read_report("cache", "list")):
@@ -89,6 +93,7 @@ class RamvolVolume(Volume):
     writer_flags: list[str]
     user_id: int
     remote_prefix: Sequence[str]  # Runs a command on another emulated host.
+    reader_options: str
 
     def open(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
         mount = f"{self.name}:{self.path}"
@@ -97,13 +102,19 @@ class RamvolVolume(Volume):
         elif self.kind == "cache":
             arguments = ["--cache", f"{mount}:no-save"]
         else:
-            arguments = ["--volume", f"{mount}:ro"]
+            arguments = ["--volume", f"{mount}:{self.reader_options}"]
         return Access(self.path, [*build_user_prefix(self.user_id),
                                   *self.client.build_command("run", *arguments, "--")])
 
     def open_remotely(self, stack: contextlib.ExitStack) -> Access:
         return Access(self.path,
                       [*self.remote_prefix, *self.open(stack, is_read_only=True).command_prefix])
+
+    def open_neighbour(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
+        path = create_directory(stack)
+        os.chown(path, self.user_id, self.user_id)
+        access = replace(self, path=path).open(stack, is_read_only)
+        return Access(path, [*self.remote_prefix, *access.command_prefix])
 
     def seal(self) -> None:
         if self.kind not in PRIVATE_KINDS:

@@ -31,6 +31,10 @@ class Volume:
         """Open for reading. Where the system allows it, another host than the job's does."""
         return self.open(stack, is_read_only=True)
 
+    def open_neighbour(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
+        """Like open_remotely(), for a command that runs beside the job."""
+        return self.open(stack, is_read_only)
+
     def seal(self) -> None:
         """Only ramvol has this state."""
 

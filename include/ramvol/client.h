@@ -48,7 +48,11 @@ struct VolumeInfo {
   std::uint64_t writer_term = 0;
 };
 
-enum class AttachMode : std::uint8_t { kRead = 0, kWrite = 1 };
+// With kLeasedRead, pages of a block volume that are read repeatedly come from memory, under a read
+// lease. Reads stay linearizable if clocks run at about the same rate and count the pauses of the
+// machine. Each write waits for this reader, once for up to 2 s if it ends without a release. The
+// log_index of such a read can be that of an earlier one, if its extents have not changed since.
+enum class AttachMode : std::uint8_t { kRead = 0, kWrite = 1, kLeasedRead = 2 };
 
 struct AttachOptions {
   AttachMode mode = AttachMode::kRead;

@@ -34,7 +34,8 @@ typedef enum ramvol_status {
 } ramvol_status;
 
 enum { RAMVOL_KIND_FILES = 0, RAMVOL_KIND_BLOCK = 1 };
-enum { RAMVOL_ATTACH_READ = 0, RAMVOL_ATTACH_WRITE = 1 };
+/* See AttachMode in ramvol/client.h. */
+enum { RAMVOL_ATTACH_READ = 0, RAMVOL_ATTACH_WRITE = 1, RAMVOL_ATTACH_LEASED_READ = 2 };
 enum {
   RAMVOL_STATE_HEALTHY = 0,
   RAMVOL_STATE_DEGRADED = 1,

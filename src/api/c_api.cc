@@ -164,9 +164,11 @@ ramvol_status ramvol_attach_volume(ramvol_client* client, const char* name, int 
   return call_checked(
       {REQUIRED(client), REQUIRED(name), REQUIRED(attachment)}, [&]() -> Result<void> {
         *attachment = nullptr;
-        if (mode != RAMVOL_ATTACH_READ && mode != RAMVOL_ATTACH_WRITE) {
-          return make_error(ErrorCode::kInvalidArgument,
-                            "mode={} is neither RAMVOL_ATTACH_READ nor RAMVOL_ATTACH_WRITE", mode);
+        if (mode < RAMVOL_ATTACH_READ || mode > RAMVOL_ATTACH_LEASED_READ) {
+          return make_error(
+              ErrorCode::kInvalidArgument,
+              "mode={} is not RAMVOL_ATTACH_READ, RAMVOL_ATTACH_WRITE or RAMVOL_ATTACH_LEASED_READ",
+              mode);
         }
         return client->client
             ->attach(name, {static_cast<AttachMode>(mode), to_duration(busy_timeout_ms)})

@@ -128,6 +128,7 @@ void ClientStack::prepare_attach(const std::string& volume_name, const AttachOpt
     AttachRequest request =
         make_attach_request(std::move(*route), options.mode == AttachMode::kWrite,
                             options.busy_timeout, loop_->get_time() - start_time);
+    request.leases_reads = options.mode == AttachMode::kLeasedRead;
     const Duration time_left = request.busy_timeout;
     if (const Result<void> check = check_owner(request); check || time_left == 0s) {
       callback(check.map([&] { return std::move(request); }));

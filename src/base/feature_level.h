@@ -22,6 +22,8 @@ inline constexpr std::uint32_t kCopyLogFeatureLevel = 3;
 inline constexpr std::uint32_t kRenewalRoundFeatureLevel = 3;
 // Readers whose sessions start and end in the volume's log.
 inline constexpr std::uint32_t kReaderSessionFeatureLevel = 3;
+// A leader commits no write before the holders of read leases know of it.
+inline constexpr std::uint32_t kReadLeaseFeatureLevel = 3;
 // Tenants, credentials with claims, revocations and the key ring.
 inline constexpr std::uint32_t kTenantFeatureLevel = 3;
 // The root's lease on its names, and the fence with which a recovery ends it.

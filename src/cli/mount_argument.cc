@@ -74,7 +74,11 @@ Result<MountArgument> parse_mount_argument(const MountSyntax& syntax, const std:
 }  // namespace
 
 Result<MountArgument> parse_volume_argument(const std::string& text) {
-  return parse_mount_argument({"--volume", "NAME", {{"ro", &MountArgument::is_read_only}}}, text);
+  return parse_mount_argument(
+      {"--volume",
+       "NAME",
+       {{"ro", &MountArgument::is_read_only}, {"lease", &MountArgument::has_read_lease}}},
+      text);
 }
 
 Result<MountArgument> parse_cache_argument(const std::string& text) {

@@ -124,8 +124,10 @@ void add_mount_commands(CommandLine& command_line) {
           "The volume and an existing directory. With --cache or --output, only a directory")
       ->type_name("");
   add_mount_options(command, request);
+  command.get_option("--lease-reads")->each([&request](const std::string& /*value*/) {
+    request.options.has_read_lease = true;
+  });
   command.add_flag("--read-only", request.is_read_only, "Mount as one of any number of readers")
-      ->excludes("--lease-reads")
       ->excludes("--write-back")
       ->excludes("--async");
   command.add_flag("--detach", options.is_detached,

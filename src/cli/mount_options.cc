@@ -11,7 +11,7 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
         description);
   };
   add_mode_flag("--lease-reads", WriterMode::kLeaseReads,
-                "Answer the writer's own reads from its caches until the attachment's deadline");
+                "Answer reads from memory, until the deadline of the attachment or read lease");
   add_mode_flag("--write-back", WriterMode::kWriteBack,
                 "Also acknowledge changes through a descriptor only at close or fsync");
   add_mode_flag("--async", WriterMode::kAsync,

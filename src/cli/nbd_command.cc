@@ -17,6 +17,7 @@ struct NbdOptions {
   std::string volume_name;
   std::string socket_path;
   bool is_read_only = false;
+  bool has_read_lease = false;
   Duration busy_timeout{};
 };
 
@@ -57,7 +58,9 @@ Result<void> run_nbd(CommandContext& context, const NbdOptions& options) {
       }
     }
   }));
-  const AttachOptions attach_options{options.is_read_only ? AttachMode::kRead : AttachMode::kWrite,
+  const AttachOptions attach_options{options.has_read_lease ? AttachMode::kLeasedRead
+                                     : options.is_read_only ? AttachMode::kRead
+                                                            : AttachMode::kWrite,
                                      options.busy_timeout};
   const auto request = stack.wait_for_result<AttachRequest>([&](const auto& callback) {
     stack.prepare_attach(options.volume_name, attach_options, callback);
@@ -83,6 +86,10 @@ void add_nbd_command(CommandLine& command_line) {
       ->type_name("PATH")
       ->required();
   command.add_flag("--read-only", options.is_read_only, "Attach as one of many readers");
+  command
+      .add_flag("--lease-reads", options.has_read_lease,
+                "Answer repeated reads from memory, under a read lease")
+      ->needs("--read-only");
   add_wait_option(command, options.busy_timeout);
   command.footer("Clients connect to nbd+unix:///?socket=PATH. SIGTERM releases the volume.");
 }

@@ -81,7 +81,7 @@ void add_run_command(CommandLine& command_line) {
   command
       .add_option("--volume", options.volume_arguments,
                   "A volume and its directory; a writable volume is created if absent. "
-                  "OPTIONS: ro, size=SIZE, ttl=DURATION")
+                  "OPTIONS: ro, lease, size=SIZE, ttl=DURATION")
       ->type_name("NAME:DIR[:OPTIONS]")
       ->allow_extra_args(false);
   command

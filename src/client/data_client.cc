@@ -16,6 +16,13 @@ Time compute_deadline(Dispatcher& dispatcher, Duration timeout) {
   return now + std::min(timeout, kNever - now);
 }
 
+tl::unexpected<Error> make_lease_level_error(std::string_view volume_name) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a read lease on volume \"{}\" needs feature_level={}; run `ramvol cluster "
+                    "upgrade --finalize`, or read without a lease",
+                    volume_name, kReadLeaseFeatureLevel);
+}
+
 Result<void> check_layers(const VolumeRoute& route) {
   const auto lost_layer = std::ranges::find_if(route.layers, &VolumeRoute::is_lost);
   if (lost_layer != route.layers.end()) {
@@ -101,9 +108,13 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     return;
   }
   auto start_session = [&dispatcher, channel, layers = std::move(layers),
-                        callback = std::move(callback)](const Call& call,
-                                                        const Result<Reply>& reply) {
-    callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
+                        leases_reads = request.leases_reads, callback = std::move(callback)](
+                           const Call& call, const Result<Reply>& reply) {
+    const Result<Reply> checked_reply = check_verdict(channel->get_route(), reply);
+    if (checked_reply && leases_reads && reply->response.feature_level < kReadLeaseFeatureLevel) {
+      return callback(make_lease_level_error(channel->get_route().name));
+    }
+    callback(checked_reply.map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
       const Grant grant{
           is_writer ? ok.response.writer_term : WriterTerm{},
@@ -114,6 +125,9 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
           ok.response.has_flag(ClientResponse::kIsSealed) ? ok.response.log_index : 0};
       auto session = std::make_shared<Session>(dispatcher, channel, grant, layers);
       session->start_renewal();
+      if (leases_reads && channel->get_route().parameters.kind == VolumeKind::kBlock) {
+        session->start_page_lease();
+      }
       return std::shared_ptr<VolumeIo>(std::move(session));
     }));
   };

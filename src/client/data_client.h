@@ -36,6 +36,8 @@ struct AttachRequest {
   Duration busy_timeout{};  // How long to wait for another writer before failing with kBusy.
   Duration spent_time{};    // The part of the operation's timeout that has already passed.
   bool is_salvage = false;  // Only that may attach a partial copy.
+  // Only for a reader. Needs kReadLeaseFeatureLevel, and gives a block volume a PageLease.
+  bool leases_reads = false;
 };
 
 // Returns the request for a `route` whose lookup took `lookup_time`. That counts against

@@ -57,6 +57,17 @@ ReadCache::Copy ReadCache::find_pages(VolumeId volume_id, Bytes extents) {
   return is_complete ? copy : Copy();
 }
 
+void ReadCache::confirm_pages(VolumeId volume_id, Bytes extents, const Copy& copy,
+                              LogIndex log_index) {
+  std::size_t index = 0;
+  visit_all_pieces(extents, [&](const Piece& piece) {
+    Slot& slot = slots_[get_slot_index({volume_id, piece.key.page_number})];
+    if (slot.page == copy.pages[index++]) {
+      slot.log_index = std::max(slot.log_index, log_index);
+    }
+  });
+}
+
 void ReadCache::offer_pages(VolumeId volume_id, Bytes extents, Bytes data, LogIndex log_index) {
   visit_all_pieces(extents, [&](const Piece& piece) {
     const Bytes part = data.first(piece.length);

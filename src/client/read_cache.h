@@ -1,8 +1,8 @@
 // Copies of the pages that a client reads repeatedly, from any of its block volumes.
 //
-// A copy never answers a read by itself, so nothing has to invalidate it. The read is sent and
-// confirmed like any other, with the log index of the copies. If no page of the read was written
-// after that index, the replica omits the data (journal/design/read-path.md).
+// A copy answers a read by itself only under a PageLease, so nothing has to invalidate it. Any
+// other read is sent and confirmed, with the log index of the copies. If no page of the read was
+// written after that index, the replica omits the data (journal/design/read-path.md).
 #pragma once
 
 #include <memory>
@@ -34,6 +34,8 @@ class ReadCache {
   // Offers the whole pages of a completed read. A page can take its slot once it is read twice with
   // no other page of that slot in between, so a scan stores nothing.
   void offer_pages(VolumeId volume_id, Bytes extents, Bytes data, LogIndex log_index);
+  // Records that a read has found the pages of `copy` unchanged at `log_index`.
+  void confirm_pages(VolumeId volume_id, Bytes extents, const Copy& copy, LogIndex log_index);
 
  private:
   struct Key {

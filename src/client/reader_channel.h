@@ -17,6 +17,11 @@ class ReaderChannel : public std::enable_shared_from_this<ReaderChannel> {
         attachment_channel_(std::move(attachment_channel)),
         feature_level_(feature_level) {}
 
+  // Returns another channel of the same attachment.
+  [[nodiscard]] std::shared_ptr<ReaderChannel> create_sibling() const {
+    return std::make_shared<ReaderChannel>(dispatcher_, attachment_channel_, feature_level_);
+  }
+
   // Passes a reply with Verdict::kOk to `callback`, or an error.
   void submit_call(Call call, std::initializer_list<Bytes> trailer, Callback<Reply> callback);
   // Fails the open calls of one type. Their callbacks run before this returns.
@@ -24,6 +29,7 @@ class ReaderChannel : public std::enable_shared_from_this<ReaderChannel> {
 
   // Returns whether a response has shown that the group has kReaderSessionFeatureLevel.
   [[nodiscard]] bool has_sessions() const { return feature_level_ >= kReaderSessionFeatureLevel; }
+  [[nodiscard]] bool has_read_leases() const { return feature_level_ >= kReadLeaseFeatureLevel; }
   // Returns Call::spent_time for a writer's next request. Its system call may just have waited for
   // readers, and an outage during that wait counts toward the same timeout.
   [[nodiscard]] Duration get_spent_time() const;

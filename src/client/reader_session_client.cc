@@ -55,6 +55,23 @@ Result<SessionPollResult> ReaderSessionClient::handle_poll_reply(const SessionPo
   return *result;
 }
 
+// Each channel has one poll that the leader keeps.
+std::shared_ptr<ReadLeaseIo> ReaderSessionClient::create_read_lease(LeaseListener& listener) {
+  auto lease = std::make_shared<ReadLease>(
+      channel_->create_sibling(), [channel = channel_] { return channel->has_read_leases(); },
+      listener);
+  read_leases_.push_back(lease);
+  return lease;
+}
+
+void ReaderSessionClient::close_read_leases() {
+  for (const std::weak_ptr<ReadLease>& weak_lease : std::exchange(read_leases_, {})) {
+    if (const auto lease = weak_lease.lock()) {
+      lease->close();
+    }
+  }
+}
+
 void ReaderSessionClient::await_readers(const ReaderQuery& query, Callback<bool> callback) {
   channel_->submit_call({{.type = RequestType::kAwaitReaders}}, {get_record_bytes(query)},
                         [callback = std::move(callback)](const Result<Reply>& reply) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/legacy_reader_client.h"
+#include "client/read_lease.h"
 
 namespace ramvol {
 
@@ -13,6 +14,7 @@ class ReaderSessionClient final : public ReaderSessionIo,
   explicit ReaderSessionClient(std::shared_ptr<ReaderChannel> channel)
       : channel_(std::move(channel)) {}
 
+  void close_read_leases();
   void record_write_response(const ClientResponse& response);
   [[nodiscard]] Duration get_spent_time() const { return channel_->get_spent_time(); }
   // Returns whether polls keep the volume's ttl from running, so that no renewal is needed.
@@ -21,6 +23,7 @@ class ReaderSessionClient final : public ReaderSessionIo,
   std::uint64_t generate_reader_id() override;
   void poll_session(const SessionPoll& poll, std::span<const InodeRegistration> registrations,
                     bool has_open_files, Callback<SessionPollResult> callback) override;
+  std::shared_ptr<ReadLeaseIo> create_read_lease(LeaseListener& listener) override;
   [[nodiscard]] FlaggedWrites get_flagged_writes() const override { return flagged_writes_; }
   void await_readers(const ReaderQuery& query, Callback<bool> callback) override;
   void list_holds(const HoldQuery& query, Callback<ReaderHolds> callback) override;
@@ -34,6 +37,7 @@ class ReaderSessionClient final : public ReaderSessionIo,
   std::shared_ptr<ReaderChannel> channel_;
   std::shared_ptr<LegacyReaderClient> legacy_client_ =
       std::make_shared<LegacyReaderClient>(channel_);
+  std::vector<std::weak_ptr<ReadLease>> read_leases_;
   FlaggedWrites flagged_writes_;
   Time polling_end_time_{};
 };

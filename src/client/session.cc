@@ -371,6 +371,10 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
   if (!uses_node_cache && is_cacheable(*call)) {
     copy = dispatcher_.get_read_cache().find_pages(channel_->get_route().volume_id, call->trailer);
   }
+  if (page_lease_ &&
+      page_lease_->is_current(copy, request.extents, dispatcher_.get_runtime().get_time())) {
+    return post_leased_read(std::move(*call), std::move(copy), std::move(callback));
+  }
   if (!copy.pages.empty()) {
     call->request.flags = ClientRequest::kIsConditional | ClientRequest::kComparesPages;
     call->request.argument = copy.log_index;
@@ -384,6 +388,16 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
   } else {
     channel_->submit_call(std::move(*call));
   }
+}
+
+void Session::post_leased_read(Call call, ReadCache::Copy copy, Callback<ReadResult> callback) {
+  mark_rare_branch("client.leased_read");
+  dispatcher_.post_task([extents = std::move(call.trailer), copy = std::move(copy),
+                         last_result = last_read_result_, callback = std::move(callback)] {
+    std::vector<std::byte> buffer;
+    callback(ReadResult{copy.log_index, last_result.used_bytes, /*is_unchanged=*/false,
+                        last_result.is_sealed, copy.get_data(extents, buffer)});
+  });
 }
 
 // The caller of a conditional read has its own copy.
@@ -410,11 +424,16 @@ void Session::handle_read_reply(const Call& call, const Result<Reply>& reply,
   if (result.is_sealed) {
     result.log_index = sealed_index_ = std::max(sealed_index_, response.log_index);
   }
+  last_read_result_ = {.used_bytes = result.used_bytes, .is_sealed = result.is_sealed};
   std::vector<std::byte> buffer;
   if (result.is_unchanged && !copy.pages.empty()) {
     mark_rare_branch("client.cached_read");
     result.is_unchanged = false;
     result.data = copy.get_data(call.trailer, buffer);
+    if (page_lease_) {
+      dispatcher_.get_read_cache().confirm_pages(route.volume_id, call.trailer, copy,
+                                                 result.log_index);
+    }
   } else if (!result.is_unchanged && is_cacheable(call)) {
     dispatcher_.get_read_cache().offer_pages(route.volume_id, call.trailer, result.data,
                                              result.log_index);
@@ -443,7 +462,12 @@ void Session::advance_release() {
     const Result<void> status = check_attachment();
     end_error_ = end_error_.value_or(check_usable().error());
     stop_renewal();
-    if (!is_writer() || !status) {
+    if (page_lease_) {  // A lease that is left to expire would delay the writer.
+      page_lease_->end_lease([self = shared_from_this()] {
+        self->release_result_.emplace();
+        self->advance_release();
+      });
+    } else if (!is_writer() || !status) {
       release_result_ = status;
       if (is_writer() && (dispatcher_.get_runtime().get_time() >= deadline_ ||
                           status.error().code == ErrorCode::kUnknownOutcome)) {

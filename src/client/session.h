@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/layer_reader.h"
+#include "client/page_lease.h"
 #include "client/reader_session_client.h"
 #include "client/renewal.h"
 #include "wire/clocked_volume_io.h"
@@ -18,12 +19,16 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
  public:
   Session(Dispatcher& dispatcher, std::shared_ptr<Channel> channel, const Grant& grant,
           LayerReader layers);
-  ~Session() override { stop_renewal(); }
+  ~Session() override {
+    stop_renewal();
+    readers_->close_read_leases();
+  }
 
   // Starts the renewals. A reader renews also without a ttl, since the volume can get one later.
   void start_renewal();
   // Adds a StandbyRenewer to `dispatcher`, which may belong to another thread.
   void start_standby_renewal(Dispatcher& dispatcher);
+  void start_page_lease() { page_lease_.emplace(*readers_); }
 
   [[nodiscard]] AttachmentInfo get_info() const override;
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
@@ -63,6 +68,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   [[nodiscard]] bool is_cacheable(const Call& call) const;
   void handle_read_reply(const Call& call, const Result<Reply>& reply, const ReadCache::Copy& copy,
                          const Callback<ReadResult>& callback);
+  void post_leased_read(Call call, ReadCache::Copy copy, Callback<ReadResult> callback);
   void deliver_results();
   void post_delivery();
   void send_late_release();
@@ -86,6 +92,8 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   LogIndex sealed_index_ = grant_.sealed_index;
   std::shared_ptr<ReaderSessionClient> readers_ = std::make_shared<ReaderSessionClient>(
       std::make_shared<ReaderChannel>(dispatcher_, channel_, grant_.feature_level));
+  std::optional<PageLease> page_lease_;
+  ReadResult last_read_result_;  // Without its data.
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().

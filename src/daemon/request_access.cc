@@ -15,6 +15,7 @@ Action get_action(RequestType type) {
     case RequestType::kWatch:
     case RequestType::kReportFiles:
     case RequestType::kPollSession:
+    case RequestType::kPollLease:
       return Action::kReadContent;
     case RequestType::kWrite:
     case RequestType::kGrant:

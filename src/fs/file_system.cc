@@ -219,6 +219,10 @@ void FileSystem::run_query(Evaluate evaluate, FileCallback<T> callback) {
 template <typename T, typename Evaluate>
 void FileSystem::run_inode_query(const Caller& caller, InodeId inode_id, Evaluate evaluate,
                                  FileCallback<T> callback) {
+  if (reader_.is_leased(inode_id)) {
+    callback(evaluate(get_tree()));
+    return;
+  }
   if (writer_ && !needs_confirmation(caller) && options_.mode < WriterMode::kWriteBack) {
     evaluate_tree<T>(std::move(evaluate), [this, inode_id, callback = std::move(callback)](
                                               FileResult<T> result) mutable {
@@ -379,7 +383,11 @@ void FileSystem::await_accepted_changes(const Callback<void>& callback) {
 }
 
 void FileSystem::look_up_entry(Caller caller, EntryName entry, FileCallback<FileStatus> callback) {
-  const InodeId parent_id = entry.parent_id;
+  InodeId parent_id = entry.parent_id;
+  if (reader_.is_leased(parent_id)) {  // The result also has the status of the entry's inode.
+    const FileResult<const Inode*> inode = look_up_inode(get_tree(), entry);
+    parent_id = inode ? (*inode)->get_id() : parent_id;
+  }
   run_inode_query<FileStatus>(
       caller, parent_id,
       [entry = std::move(entry)](const FileTree& tree) {
@@ -426,20 +434,22 @@ void FileSystem::get_extended_attributes(Caller caller, InodeId inode_id,
 
 void FileSystem::list_directory(InodeId inode_id, std::uint64_t cookie, std::size_t max_count,
                                 FileCallback<std::vector<DirectoryEntry>> callback) {
-  run_query<std::vector<DirectoryEntry>>(
-      [=](const FileTree& tree) { return list_entries(tree, inode_id, cookie, max_count); },
-      std::move(callback));
+  const auto evaluate = [=](const FileTree& tree) {
+    return list_entries(tree, inode_id, cookie, max_count);
+  };
+  reader_.is_leased(inode_id) ? callback(evaluate(get_tree()))
+                              : run_query(evaluate, std::move(callback));
 }
 
 void FileSystem::seek_hole_or_data(InodeId inode_id, std::uint64_t offset, bool is_hole,
                                    FileCallback<std::uint64_t> callback) {
-  run_query<std::uint64_t>(
-      [=](const FileTree& tree) {
-        return access_inode(tree, inode_id).and_then([&](const Inode* inode) {
-          return find_hole_or_data(*inode, offset, is_hole);
-        });
-      },
-      std::move(callback));
+  const auto evaluate = [=](const FileTree& tree) {
+    return access_inode(tree, inode_id).and_then([&](const Inode* inode) {
+      return find_hole_or_data(*inode, offset, is_hole);
+    });
+  };
+  reader_.is_leased(inode_id) ? callback(evaluate(get_tree()))
+                              : run_query(evaluate, std::move(callback));
 }
 
 void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
@@ -456,6 +466,10 @@ void FileSystem::get_usage(FileCallback<FileSystemUsage> callback) {
 
 void FileSystem::confirm_tree(FileCallback<const FileTree*> callback) {
   run_query<const FileTree*>([](const FileTree& tree) { return &tree; }, std::move(callback));
+}
+
+void FileSystem::confirm_inode(InodeId inode_id, FileCallback<const FileTree*> callback) {
+  reader_.is_leased(inode_id) ? callback(&get_tree()) : confirm_tree(std::move(callback));
 }
 
 void FileSystem::get_known_tree(FileCallback<const FileTree*> callback) {

@@ -56,6 +56,12 @@ class FileSystem {
   // and normally needs no round trip.
   void confirm_tree(FileCallback<const FileTree*> callback);
   void get_known_tree(FileCallback<const FileTree*> callback);
+  // Like confirm_tree(), for only one inode. That needs no round trip if the lease covers it.
+  void confirm_inode(InodeId inode_id, FileCallback<const FileTree*> callback);
+  TreeLease& get_lease() { return reader_.get_lease(); }
+  // Returns whether a reader's tree is whole.
+  [[nodiscard]] bool is_tree_current() const { return reader_.is_current(); }
+  [[nodiscard]] bool is_tree_leased() const { return reader_.is_tree_leased(); }
   // Like get_known_tree(), and the tree also has the write at `log_index`, which is committed.
   void get_tree_since(LogIndex log_index, FileCallback<const FileTree*> callback);
   // Returns the log index that a reader's tree reflects.

@@ -44,6 +44,11 @@ Result<MountRequest> make_volume_request(const MountArgument& argument, const Jo
                       "volume={} is not created with {}, so it takes no size= or ttl=",
                       argument.name, argument.is_read_only ? "ro" : "--no-create");
   }
+  if (argument.has_read_lease && !argument.is_read_only) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the option lease of volume={} needs ro; a writer takes --lease-reads",
+                      argument.name);
+  }
   if (argument.ttl && options.deletes_volumes) {
     return make_error(ErrorCode::kInvalidArgument, "--rm excludes the ttl= of volume={}",
                       argument.name);
@@ -52,6 +57,7 @@ Result<MountRequest> make_volume_request(const MountArgument& argument, const Jo
   RAMVOL_RETURN_IF_ERROR(request);
   request->volume_name = argument.name;
   request->is_read_only = argument.is_read_only;
+  request->options.has_read_lease = argument.has_read_lease;
   if (!argument.is_read_only && options.seals_volumes) {
     request->release_action = ReleaseAction::kSeal;
   } else if (!argument.is_read_only && options.deletes_volumes) {

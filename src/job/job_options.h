@@ -13,6 +13,7 @@ struct MountArgument {
   std::optional<std::uint64_t> size_bytes;  // These two take precedence over those of JobOptions.
   std::optional<Duration> ttl;
   bool is_read_only = false;
+  bool has_read_lease = false;
   bool skips_publication = false;
   bool is_required = false;
   bool replaces_existing = false;

@@ -154,10 +154,12 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
       return {};
     }
     const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
-      return stack_->wait_for_attachment(
+      AttachRequest attach_request =
           make_attach_request(found_route, !request.is_read_only, busy_timeout,
-                              get_loop().get_time() - lookup_start_time),
-          found_route.is_created ? is_creation_cancelled : is_cancelled);
+                              get_loop().get_time() - lookup_start_time);
+      attach_request.leases_reads = request.is_read_only && request.options.has_read_lease;
+      return stack_->wait_for_attachment(
+          attach_request, found_route.is_created ? is_creation_cancelled : is_cancelled);
     });
     if (attachment) {
       volume.route = **route;

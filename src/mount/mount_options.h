@@ -28,6 +28,10 @@ struct MountOptions {
   // The group enforces that the volume has no other writer, ever, and no reader before its seal.
   // False for the clone of a cache in a cluster below kPrivateVolumeFeatureLevel.
   bool is_private = false;
+  // A reader answers from memory under a read lease, which saves the round trips of each call. It
+  // is off by default, because it assumes clocks of about the same rate, and makes each write wait
+  // for the reader. Use it for many small reads (journal/design/read-leases.md).
+  bool has_read_lease = false;
   bool may_be_unmounted = false;  // An unmount by another process is a regular end.
   std::shared_ptr<RequestObserver> request_observer;  // May be null.
   // While this returns true, each path that leads through the mount must send a request.

@@ -29,6 +29,7 @@ struct Export {
   std::string config_path;
   std::string volume_name;
   AttachOptions attach_options{.mode = AttachMode::kWrite};
+  bool has_read_lease = false;
   pid_t first_process_id = getpid();  // nbdkit may fork later.
   std::unique_ptr<BlockSession> session;
   std::optional<Error> attach_error;  // If there is no session.
@@ -67,6 +68,11 @@ int set_parameter(const char* key, const char* value) {
     nbd_export.attach_options.mode = is_read_only == 0 ? AttachMode::kWrite : AttachMode::kRead;
     return is_read_only < 0 ? -1 : 0;
   }
+  if (name == "lease-reads") {
+    const int has_read_lease = nbdkit_parse_bool(value);
+    nbd_export.has_read_lease = has_read_lease > 0;
+    return has_read_lease < 0 ? -1 : 0;
+  }
   if (name == "volume") {
     nbd_export.volume_name = value;
   } else if (const auto timeout = parse_duration(value); name == "wait" && timeout) {
@@ -98,6 +104,13 @@ bool has_read_only_option() {
 int check_parameters() {
   if (has_read_only_option()) {
     nbd_export.attach_options.mode = AttachMode::kRead;
+  }
+  if (nbd_export.has_read_lease) {
+    if (nbd_export.attach_options.mode == AttachMode::kWrite) {
+      nbdkit_error("the parameter lease-reads=true needs read-only=true");
+      return -1;
+    }
+    nbd_export.attach_options.mode = AttachMode::kLeasedRead;
   }
   if (nbd_export.volume_name.empty()) {
     nbdkit_error("the parameter volume=NAME is required");
@@ -224,6 +237,7 @@ nbdkit_plugin plugin{
         "volume=NAME      The block volume (required).\n"
         "config=FILE      The client configuration. Default: $RAMVOL_CONFIG.\n"
         "read-only=BOOL   Attach as one of many readers.\n"
+        "lease-reads=BOOL Answer a reader's repeated reads from memory.\n"
         "wait=DURATION    Wait for another writer instead of failing.",
     .open = open_connection,
     .get_size = get_size,

@@ -300,7 +300,7 @@ bool Leader::is_quiet() const {
          std::ranges::all_of(replicators_, &Replicator::is_quiet);
 }
 
-void Leader::advance_commit_index() {
+void Leader::advance_commit_index(LogIndex max_index) {
   const LogStore& log = state_.store.log;
   if (state_.store.is_log_pinned()) {
     copy_logs_.update_pin(state_.get_commit_index());
@@ -311,8 +311,10 @@ void Leader::advance_commit_index() {
   const LogIndex index = copy_logs_.get_quorum_index();
   if (index > state_.get_commit_index() && log.get_term(index) == state_.get_term()) {
     copy_logs_.update_pin(index);
-    state_.advance_commit_index(index);
-    standbys_.record_quorum(&Progress::match_index, index, state_.context.runtime.get_time());
+    state_.advance_commit_index(std::min(index, max_index));
+    if (std::exchange(quorum_index_, index) < index) {
+      standbys_.record_quorum(&Progress::match_index, index, state_.context.runtime.get_time());
+    }
   }
 }
 
@@ -340,9 +342,10 @@ void Leader::update_deferrals(bool is_memory_short) {
                          state_.is_configuration_applied() &&
                          std::ranges::all_of(replicators_, &Replicator::is_steady);
   if (is_steady) {
-    standbys_.update_hedge_timer(state_.get_commit_index() < state_.store.log.get_last_index() ||
-                                     state_.read_rounds.has_unconfirmed_round(),
-                                 context.runtime.get_time());
+    standbys_.update_hedge_timer(
+        std::max(state_.get_commit_index(), quorum_index_) < state_.store.log.get_last_index() ||
+            state_.read_rounds.has_unconfirmed_round(),
+        context.runtime.get_time());
   }
   // On a congested network a relay would time out, and its entries would be sent twice.
   const bool may_relay = !context.hedge_delay.is_network_slow();

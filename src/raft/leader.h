@@ -86,8 +86,8 @@ class Leader {
   // True once a majority was silent for an election timeout, or an uncommitted payload is corrupt.
   [[nodiscard]] bool must_step_down() const { return must_step_down_; }
 
-  // Commits what a quorum has stored.
-  void advance_commit_index();
+  // Commits what a quorum has stored, up to `max_index`.
+  void advance_commit_index(LogIndex max_index);
 
   // Appends what is due, confirms reads and sends. Returns false if a full link held entries back.
   bool send_messages(bool is_memory_short);
@@ -115,6 +115,7 @@ class Leader {
   RaftState& state_;
   std::uint64_t leadership_id_;
   LogIndex no_op_index_ = 0;
+  LogIndex quorum_index_ = 0;  // Of this term. It exceeds the commit index while that is held back.
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
   bool must_step_down_ = false;
   // The round that asks whether a quorum has no time gap, and the time of its request.

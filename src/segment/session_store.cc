@@ -15,7 +15,7 @@ std::uint32_t compute_checksum(const SessionRecord& record) {
 
 SessionStore::SessionStore(ReplicaPages& pages, const CheckedCell<Root>& root)
     : pages_(pages), root_(pages, root) {
-  pages_.verify_metadata(root_->record_count <= kMaxReaderSessionCount, "reader sessions");
+  pages_.verify_metadata(root_->record_count <= kMaxSessionRecordCount, "reader sessions");
   visit_references([this](PageId page_id) { pages_.verify_ownership(page_id); });
   std::uint32_t checksum = 0;
   for (std::size_t index = 0; index < root_->record_count; ++index) {
@@ -64,7 +64,7 @@ void SessionStore::apply_record(const SessionRecord& record) {
       if (has_ended) {
         remove_last_record(root);
       }
-    } else if (!has_ended && index < kMaxReaderSessionCount) {
+    } else if (!has_ended && index < kMaxSessionRecordCount) {
       append_record(root, record);
     }
   });

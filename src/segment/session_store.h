@@ -1,5 +1,5 @@
-// The sessions of a volume's readers as of the applied index, in pages of their own. The records
-// are also cached on the heap. Every change joins the segment's open transaction.
+// The sessions and leases of a volume's readers as of the applied index, in pages of their own. The
+// records are also cached on the heap. Every change joins the segment's open transaction.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,16 +9,19 @@
 #include <vector>
 
 #include "segment/checked_value.h"
-#include "wire/reader_session.h"
+#include "wire/read_lease.h"
 
 namespace ramvol {
 
 class SessionStore {
  public:
   static constexpr std::size_t kRecordsPerPage = kPageSize / sizeof(SessionRecord);
+  // It is even, so that Root has no padding.
+  static constexpr std::size_t kMaxPageCount =
+      divide_rounding_up(kMaxSessionRecordCount, 2 * kRecordsPerPage) * 2;
 
   struct Root {
-    std::array<PageId, divide_rounding_up(kMaxReaderSessionCount, kRecordsPerPage)> page_ids{};
+    std::array<PageId, kMaxPageCount> page_ids{};
     std::uint32_t record_count = 0;
     std::uint32_t checksum = 0;  // The sum of the CRC32C of each record.
   };

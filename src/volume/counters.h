@@ -55,6 +55,11 @@ struct DataPlaneCounters {
   std::uint64_t corrupt_page_count = 0;
   std::uint64_t repaired_page_count = 0;
   NodeCacheCounters node_cache;
+  std::uint64_t lease_count = 0;  // Read leases that began, or began again after an expiry.
+  std::uint64_t expired_lease_count = 0;
+  std::uint64_t revoked_lease_count = 0;
+  std::uint64_t lease_notice_count = 0;
+  std::chrono::duration<double> lease_wait_time{};  // In which a volume's writes awaited a holder.
 };
 
 }  // namespace ramvol

@@ -200,6 +200,12 @@ void Proposer::return_stalled_tickets() {
   }
 }
 
+void Proposer::return_all_tickets() {
+  for (AppendedRequest& request : appended_requests_) {
+    context_.write_admission.return_ticket(request.ticket, std::nullopt);
+  }
+}
+
 bool Proposer::append_waiting_writes() {
   is_waiting_for_admission_ = false;
   while (!waiting_writes_.empty() && append_proposal(waiting_writes_.front().proposal)) {

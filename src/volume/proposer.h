@@ -53,6 +53,8 @@ class Proposer {
   // Keeps a group that cannot commit, or only through one follower, from holding up the writes of
   // others.
   void return_stalled_tickets();
+  // The same for a group whose writes wait for the holder of a read lease.
+  void return_all_tickets();
 
   // Sends back every request of a leadership that has ended. Call it before applying any entry.
   void check_leadership();

@@ -15,12 +15,13 @@ constexpr std::uint64_t kNearlyFullPercent = 90;
 
 bool needs_attachment(RequestType type) {
   return type == RequestType::kRead || type == RequestType::kGrant ||
-         type == RequestType::kRenewReader || type == RequestType::kPollSession;
+         type == RequestType::kRenewReader || type == RequestType::kPollSession ||
+         type == RequestType::kPollLease;
 }
 
 bool is_reader_service_request(RequestType type) {
-  return type == RequestType::kWatch || type == RequestType::kReportFiles ||
-         type == RequestType::kPollSession;
+  return type == RequestType::kPollLease || type == RequestType::kWatch ||
+         type == RequestType::kReportFiles || type == RequestType::kPollSession;
 }
 
 }  // namespace
@@ -102,6 +103,8 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
       return readers_.handle_request(requester, request, trailer);
     case RequestType::kCachedRead:  // Only a node cache serves it.
       break;
+    case RequestType::kPollLease:
+      return leases_.handle_poll(requester, trailer);
   }
   responder_.send_response(requester, Verdict::kInvalid);
 }
@@ -267,6 +270,10 @@ void Replica::update_parameters(const VolumeParameters& parameters) {
 
 void Replica::tick(bool is_heartbeat_due) {
   raft_.tick(is_heartbeat_due);
+  leases_.tick(is_heartbeat_due);
+  if (leases_.is_write_stalled()) {
+    proposer_.return_all_tickets();
+  }
   read_queue_.expire_reads();
   if (layer_read_queue_) {
     layer_read_queue_->expire_reads();
@@ -286,7 +293,7 @@ void Replica::tick(bool is_heartbeat_due) {
 bool Replica::process() {
   proposer_.check_leadership();
   if (Leader* leader = raft_.get_leader(); leader != nullptr) {
-    leader->advance_commit_index();
+    leader->advance_commit_index(leases_.find_commit_limit());
   }
   bool is_blocked = apply_committed_entries();
   if (store_.get_volume_state().renewal_index ==
@@ -295,9 +302,11 @@ bool Replica::process() {
   }
   release_log();
   is_blocked |= readers_.append_entries();
+  is_blocked |= leases_.append_entries();
   renewals_.process_renewals();
   is_blocked |= proposer_.append_waiting_writes();
   const bool has_unsent_entries = !raft_.send_messages(context_.is_memory_short());
+  leases_.send_notices();
   bool has_unsent_reads = read_queue_.serve_reads();
   has_unsent_reads |= layer_read_queue_ && layer_read_queue_->serve_reads();
   is_blocked |= has_unsent_entries || has_unsent_reads;
@@ -378,6 +387,7 @@ void Replica::abort_requests() {
     layer_read_queue_->abort_reads(Verdict::kNoReplica);
   }
   readers_.abort_requests(Verdict::kNoReplica);
+  leases_.abort_requests(Verdict::kNoReplica);
 }
 
 // The record is only displayed, so its page is not verified.

@@ -8,6 +8,7 @@
 #include "volume/fencing/delayed_call_filter.h"
 #include "volume/fencing/renewal_queue.h"
 #include "volume/proposer.h"
+#include "volume/readers/lease_service.h"
 #include "volume/readers/read_queue.h"
 #include "volume/repair/page_guard.h"
 #include "volume/replica_host.h"
@@ -38,7 +39,9 @@ class Replica {
 
   // Returns whether the ticks between heartbeats may be skipped, until the next event or
   // until memory is short.
-  [[nodiscard]] bool is_quiet() const { return raft_.is_quiet() && !store_.is_copying(); }
+  [[nodiscard]] bool is_quiet() const {
+    return raft_.is_quiet() && !store_.is_copying() && !leases_.is_write_waiting();
+  }
 
   // Returns whether work is waiting for memory or a connection, so that it should run in every
   // poll.
@@ -79,6 +82,7 @@ class Replica {
   Responder responder_;
   PageGuard page_guard_;
   ReaderService readers_{context_, raft_, responder_};
+  LeaseService leases_{context_, raft_, responder_};
   Proposer proposer_;
   RenewalQueue renewals_{raft_, responder_, proposer_};
   ReadQueue read_queue_;

@@ -41,6 +41,8 @@ enum class RequestType : std::uint8_t {
   // These two need kReaderSessionFeatureLevel.
   kPollSession = 15,  // Followed by a SessionPoll. Response: a SessionPollResult.
   kListHolds = 16,    // Followed by a HoldQuery. Response: a HoldListHeader.
+  // Followed by a LeasePoll. Response: a LeaseNotice. It needs kReadLeaseFeatureLevel.
+  kPollLease = 17,
   // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,

@@ -1,5 +1,7 @@
 #include "wire/copy_chunk.h"
 
+#include "wire/read_lease.h"
+
 namespace ramvol {
 
 BodyBuffer encode_copy_chunk(const CopyChunk& chunk) {
@@ -54,7 +56,7 @@ std::optional<CopyChunk> decode_copy_chunk(Bytes body, Bytes payload) {
     }
   }
   const bool has_sessions = snapshot->state.feature_level >= kReaderSessionFeatureLevel;
-  auto sessions = decode_records<SessionRecord>(body, has_sessions ? kMaxReaderSessionCount : 0);
+  auto sessions = decode_records<SessionRecord>(body, has_sessions ? kMaxSessionRecordCount : 0);
   if (!sessions) {
     return std::nullopt;
   }

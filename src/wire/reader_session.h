@@ -2,6 +2,7 @@
 // wire and segment formats. docs/design/reader-sessions.md describes the protocol.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -30,6 +31,20 @@ inline constexpr std::size_t kMaxListedHoldCount = 16384;
 // A leader's table has a random id with this bit set. Lower ids name no leader's table.
 inline constexpr std::uint64_t kMinSessionTableId = 2;
 
+// Consecutive stream ids. It is empty by default.
+struct StreamInterval {
+  [[nodiscard]] bool contains(std::uint64_t stream_id) const {
+    return stream_id >= first_id && stream_id <= last_id;
+  }
+  void add_stream(std::uint64_t stream_id) {
+    *this = {std::min(first_id, stream_id), std::max(last_id, stream_id)};
+  }
+  bool operator==(const StreamInterval&) const = default;
+
+  std::uint64_t first_id = UINT64_MAX;
+  std::uint64_t last_id = 0;
+};
+
 // What the log says about one session. It is the body of a kReaderSession entry, which replaces the
 // record with the same reader_id.
 struct SessionRecord {
@@ -37,12 +52,15 @@ struct SessionRecord {
   // The reader's lease has expired, so a new leader delays no acknowledgement for it.
   static constexpr std::uint64_t kIsSuspended = 2;
   static constexpr std::uint64_t kHasReadOnlyToken = 4;
+  // The record is that of a read lease (wire/read_lease.h), and reader_id is its holder_id.
+  static constexpr std::uint64_t kIsReadLease = 8;
 
   std::uint64_t reader_id = 0;
   std::uint64_t flags = 0;
   // For at least this long, no leader had received a poll when the entry was appended. A new leader
   // continues the lease and the timeout from there, so restarts do not renew a dead reader.
   Duration silence_duration{};
+  StreamInterval leased_streams;  // Of a read lease. It includes every stream that it has covered.
 
   [[nodiscard]] bool has_flag(std::uint64_t flag) const { return (flags & flag) != 0; }
   bool operator==(const SessionRecord&) const = default;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "ramvol/volume_io.h"
-#include "wire/reader_session.h"
+#include "wire/read_lease_io.h"
 
 namespace ramvol {
 
@@ -49,6 +49,8 @@ class ReaderSessionIo {
   virtual void poll_session(const SessionPoll& poll,
                             std::span<const InodeRegistration> registrations, bool has_open_files,
                             Callback<SessionPollResult> callback) = 0;
+  // The lease sends nothing until it is asked for a stream. `listener` must outlive it.
+  virtual std::shared_ptr<ReadLeaseIo> create_read_lease(LeaseListener& listener) = 0;
 
   // For a writer.
   [[nodiscard]] virtual FlaggedWrites get_flagged_writes() const = 0;

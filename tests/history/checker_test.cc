@@ -275,13 +275,19 @@ TEST_F(CheckerTest, AcceptsSendfileOfAReaderWithoutQuorumOnlyDuringItsLease) {
   }
 }
 
-TEST_F(CheckerTest, ComparesSendfileOfAReaderOnlyWithAcknowledgedWrites) {
+TEST_F(CheckerTest, RejectsSendfileOfAReaderThatIsOlderThanAnEarlierRead) {
   add_write("first", 10, 19, {{0, 10}, {1, 10}});
   add_read(11, 12, {{0, 10}});
-  for (const Timestamp time : {13, 20}) {
-    add_read(time, time + 1, {{1, 3}});
-    clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
-    EXPECT_EQ(get_violated_rules().empty(), time == 13);
+  add_read(13, 14, {{1, 3}});
+  clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
+  EXPECT_FALSE(get_violated_rules().empty());
+}
+
+TEST_F(CheckerTest, AcceptsReadOfALeasedReaderWithoutQuorumOnlyDuringItsLease) {
+  add_event(EventKind::kNoQuorum, 5, 20);
+  for (const Timestamp time : {6, 7}) {
+    add_record("reader.lease-reads", OperationKind::kRead, time, time + 1, {{0, 3}});
+    EXPECT_EQ(get_violated_rules().empty(), time == 6);
   }
 }
 

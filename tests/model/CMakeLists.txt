@@ -99,3 +99,25 @@ add_model_test(bug_unpin_for_any_leader copy_log survives_each_loss
                ${bounds} BUG_UNPIN_FOR_ANY_LEADER)
 add_model_test(reaches_supply_by_copying_leader copy_log witness_is_unreachable
                ${bounds} WITNESS_COPYING_LEADER_SUPPLIES_COMMIT)
+
+# Checks that read_lease.pml with BUG_`bug` violates `expected`, within the current `bounds`.
+function(add_lease_bug_test bug expected)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_lease_${name} read_lease ${expected} ${bounds} BUG_${bug})
+endfunction()
+
+set(bounds MAX_TERM=2)
+add_model_test(read_lease_election read_lease none ${bounds})
+foreach(bug SHOW_BEFORE_NOTICE FORGET_HOLDERS GRANT_BEFORE_RECORD GRANT_WITHOUT_CONFIRMATION
+        COUNT_FROM_ANSWER NAME_ONLY_COMMITTED IGNORE_UNNAMED_CHANGES ACCEPT_EARLIER_TERM
+        ACCEPT_DEPOSED_NOTICE)
+  add_lease_bug_test(${bug} leased_read_is_linearizable)
+endforeach()
+add_lease_bug_test(RENEW_SLOW_HOLDER delay_is_bounded)
+add_model_test(reaches_leased_read_beside_write read_lease witness_is_unreachable
+               ${bounds} WITNESS_READ_BESIDE_WRITE)
+
+set(bounds MAX_LOG_LENGTH=1 MAX_RESTART_COUNT=1 FIRST_SCOPE=1)
+add_model_test(read_lease_streams read_lease none ${bounds})
+add_lease_bug_test(TRUST_SCOPE_AFTER_START leased_read_is_linearizable)
+add_lease_bug_test(COVER_UNLOGGED_STREAM leased_read_is_linearizable)

@@ -63,7 +63,7 @@ def test_only_a_registered_file_waits_for_a_paused_reader(cluster, writer, reade
     (writer.path / "published").write_bytes(b"old")
     start_time = time.monotonic()  # Precedes the last renewal, or the new leader's start.
     with (
-        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        open(reader.path / "file", "rb") as file,
         cache_file(reader.path / "published"),
         ThreadPoolExecutor(1) as executor,
     ):
@@ -73,12 +73,39 @@ def test_only_a_registered_file_waits_for_a_paused_reader(cluster, writer, reade
                 start_time = time.monotonic()
                 getattr(cluster, fault)(leader)
                 (writer.path / "after_failover").mkdir()
-            future = executor.submit(overwrite_file, writer.path / "file", b"new")
+            future = executor.submit(overwrite_file, writer.path / "file", b"newer")
             with assert_duration_below(NO_WAIT_SECONDS, "publishing by rename"):
                 (writer.path / "temporary").write_bytes(b"new")
                 (writer.path / "temporary").rename(writer.path / "published")
             time.sleep(0.5)
             assert not future.done() or time.monotonic() > start_time + LEASE_SECONDS
+        future.result(timeout=NO_WAIT_SECONDS)
+        assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (5,)
+
+
+@pytest.mark.parametrize("fault", ["none", "kill_daemons", "kill_anchors"])
+def test_no_reader_sees_a_write_while_a_paused_one_has_its_pages(cluster, writer, reader, fault):
+    """Only that write waits, and those that follow it."""
+    (writer.path / "file").write_bytes(b"old")
+    start_time = time.monotonic()
+    with (
+        mount_volume(cluster, "files", "--read-only") as observer,
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with pause_processes(reader.get_processes()):
+            if fault != "none":
+                leader = cluster.get_leader("files")
+                start_time = time.monotonic()
+                getattr(cluster, fault)(leader)
+                (writer.path / "after_failover").mkdir()
+            with assert_duration_below(NO_WAIT_SECONDS, "publishing by rename"):
+                (writer.path / "temporary").write_bytes(b"new")
+                (writer.path / "temporary").rename(writer.path / "published")
+            future = executor.submit(overwrite_file, writer.path / "file", b"new")
+            time.sleep(0.5)
+            is_shown = future.done() or (observer.path / "file").read_bytes() != b"old"
+            assert not is_shown or time.monotonic() > start_time + LEASE_SECONDS
         future.result(timeout=NO_WAIT_SECONDS)
         assert read_mapped_data() == b"new"
 

@@ -6,9 +6,27 @@
 namespace ramvol {
 
 ChunkCache::Chunks::iterator ChunkCache::erase_chunk(Chunks::iterator chunk) {
-  used_bytes_ -= get_cost(chunk->first.second - chunk->second.offset);
+  const std::size_t cost = get_cost(chunk->first.second - chunk->second.offset);
+  used_bytes_ -= cost;
+  kept_bytes_ -= kept_keys_.erase(chunk->second.sequence_number) * cost;
   complete_keys_.erase(chunk->second.sequence_number);
   return chunks_.erase(chunk);
+}
+
+ChunkCache::Chunks::iterator ChunkCache::keep_chunk(Chunks::iterator chunk) {
+  std::uint64_t& sequence_number = chunk->second.sequence_number;
+  kept_bytes_ +=
+      complete_keys_.erase(sequence_number) * get_cost(chunk->first.second - chunk->second.offset);
+  kept_keys_.erase(std::exchange(sequence_number, next_sequence_number_++));
+  kept_keys_.emplace_hint(kept_keys_.end(), sequence_number, chunk->first);
+  return std::next(chunk);
+}
+
+void ChunkCache::keep_range(const Extent& range, std::uint64_t version, Bytes data) {
+  if (add_chunk(range, version, /*may_evict=*/false)) {
+    complete_chunk(range, data);
+    keep_chunk(chunks_.find({range.stream_id, range.offset + range.length}));
+  }
 }
 
 bool ChunkCache::add_chunk(const Extent& range, std::uint64_t version, bool may_evict) {
@@ -23,6 +41,10 @@ bool ChunkCache::add_chunk(const Extent& range, std::uint64_t version, bool may_
   }
   const std::size_t cost = get_cost(range.length);
   while (used_bytes_ + cost > capacity_bytes_) {
+    if (!kept_keys_.empty()) {
+      erase_chunk(chunks_.find(kept_keys_.begin()->second));
+      continue;
+    }
     if (!may_evict || complete_keys_.empty()) {
       return false;
     }
@@ -97,14 +119,15 @@ bool ChunkCache::await_range(const Extent& range, const std::function<void()>& c
 }
 
 // The chunks are dropped before the callback, which may call any method.
-void ChunkCache::consume_range(const Extent& range, const FileCallback<Bytes>& callback) {
+void ChunkCache::consume_range(const Extent& range, bool keeps_chunks,
+                               const FileCallback<Bytes>& callback) {
   auto chunk = chunks_.upper_bound({range.stream_id, range.offset});
   const std::uint64_t end = range.offset + range.length;
   if (chunk->first.second >= end) {
     const std::shared_ptr<std::byte[]> buffer = chunk->second.data;
     const Bytes data(buffer.get() + (range.offset - chunk->second.offset), range.length);
     if (chunk->first.second == end) {
-      erase_chunk(chunk);
+      keeps_chunks ? keep_chunk(chunk) : erase_chunk(chunk);
     }
     callback(data);
     return;
@@ -116,7 +139,7 @@ void ChunkCache::consume_range(const Extent& range, const FileCallback<Bytes>& c
     data.insert(data.end(), start + (range.offset + data.size() - chunk->second.offset),
                 start + (std::min(end, chunk->first.second) - chunk->second.offset));
     if (chunk->first.second <= end) {
-      chunk = erase_chunk(chunk);
+      chunk = keeps_chunks ? keep_chunk(chunk) : erase_chunk(chunk);
     }
   }
   callback(Bytes(data));

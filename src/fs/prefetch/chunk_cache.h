@@ -1,5 +1,6 @@
 // Ranges of files that were fetched before they were asked for, within a bound on their memory. A
-// chunk belongs to one version of its inode, and is dropped once a read has reached its end.
+// chunk belongs to one version of its inode, and is dropped once a read has reached its end, unless
+// that read keeps it. A kept chunk yields its memory to any other.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -45,9 +46,12 @@ class ChunkCache {
   // For these two, chunks must cover `range`. The first returns false if all of them are complete,
   // and otherwise runs `callback` when one more is. The second needs them complete.
   bool await_range(const Extent& range, const std::function<void()>& callback);
-  void consume_range(const Extent& range, const FileCallback<Bytes>& callback);
+  void consume_range(const Extent& range, bool keeps_chunks, const FileCallback<Bytes>& callback);
+  // Adds data that has been read as a kept chunk, if there is space.
+  void keep_range(const Extent& range, std::uint64_t version, Bytes data);
 
-  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
+  // Without the kept chunks.
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_ - kept_bytes_; }
   [[nodiscard]] std::size_t get_loading_bytes() const { return loading_bytes_; }
 
  private:
@@ -62,14 +66,18 @@ class ChunkCache {
   };
   using Chunks = absl::btree_map<Key, Chunk>;
 
+  // Both return the next chunk.
   Chunks::iterator erase_chunk(Chunks::iterator chunk);
+  Chunks::iterator keep_chunk(Chunks::iterator chunk);
 
   std::size_t capacity_bytes_;
   std::function<void(InodeId)> handle_eviction_;
   std::size_t used_bytes_ = 0;
   std::size_t loading_bytes_ = 0;
+  std::size_t kept_bytes_ = 0;
   Chunks chunks_;                                      // They never overlap.
   absl::btree_map<std::uint64_t, Key> complete_keys_;  // By sequence number.
+  absl::btree_map<std::uint64_t, Key> kept_keys_;      // The same. They are not in complete_keys_.
   std::uint64_t next_sequence_number_ = 0;
 };
 

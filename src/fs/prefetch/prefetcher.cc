@@ -28,8 +28,18 @@ constexpr std::size_t kKernelReadBytes = 128 * kKiB;
 
 }  // namespace
 
-bool Prefetcher::needs_confirmation() const {
+bool Prefetcher::is_live_reader() const {
   return !file_system_.is_writer() && !file_system_.is_sealed();
+}
+
+bool Prefetcher::needs_confirmation() const {
+  return is_live_reader() && !file_system_.is_tree_leased();
+}
+
+// The kernel caches nothing for the read calls on such a reader.
+bool Prefetcher::is_kept(const Inode* inode) const {
+  return is_live_reader() && is_prefetchable(inode) &&
+         inode->attributes.size <= max_kept_file_bytes_;
 }
 
 // The changes of a writer can share a version.
@@ -91,9 +101,10 @@ void Prefetcher::read_file(InodeId inode_id, std::uint64_t offset, std::size_t l
   const bool is_hit =
       length <= kMaxTransferBytes && is_prefetchable(inode) && is_cached(*inode, range);
   if (!is_hit) {
-    read_volume(range, std::move(callback));
-  } else if (needs_confirmation()) {
-    file_system_.confirm_tree([=, this](const FileResult<const FileTree*>& tree) {
+    is_kept(inode) ? read_and_keep(*inode, range, std::move(callback))
+                   : read_volume(range, std::move(callback));
+  } else if (is_live_reader()) {
+    file_system_.confirm_inode(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
       tree ? read_cache(range, callback) : callback(tl::unexpected(tree.error()));
     });
   } else {
@@ -121,6 +132,17 @@ void Prefetcher::read_volume(const Extent& range, FileCallback<Bytes> callback, 
                          range.offset, range.length, std::move(callback));
 }
 
+void Prefetcher::read_and_keep(const Inode& inode, const Extent& range,
+                               FileCallback<Bytes> callback) {
+  read_volume(range, [this, range, version = inode.version,
+                      callback = std::move(callback)](const FileResult<Bytes>& data) {
+    if (data && !data->empty() && file_system_.get_known_version(range.stream_id) == version) {
+      cache_.keep_range({range.stream_id, range.offset, data->size()}, version, *data);
+    }
+    callback(data);
+  });
+}
+
 // A reader's tree is whole here: it is sealed, or this runs in the callback of a successful read. A
 // failed one has dropped its chunk.
 void Prefetcher::read_cache(const Extent& range, const FileCallback<Bytes>& callback) {
@@ -132,7 +154,7 @@ void Prefetcher::read_cache(const Extent& range, const FileCallback<Bytes>& call
   const Extent available{range.stream_id, range.offset,
                          inode->clamp_length(range.offset, range.length)};
   if (!cache_.await_range(available, [=, this] { read_cache(range, callback); })) {
-    cache_.consume_range(available, callback);
+    cache_.consume_range(available, is_kept(inode), callback);
   }
 }
 
@@ -187,6 +209,11 @@ void Prefetcher::add_hit_credit(const Inode& inode) {
 
 // Only a miss may evict, because otherwise the prefetching would overtake its own unread chunks.
 void Prefetcher::record_first_read(const Inode& inode, bool is_hit) {
+  repeated_miss_count_ =
+      !is_hit && is_live_reader() && cursor_.is_skipped(inode) ? repeated_miss_count_ + 1 : 0;
+  if (repeated_miss_count_ == kMinDenseFileCount) {  // The caller reads the tree once more.
+    cursor_ = {};
+  }
   const std::size_t miss_credit_bytes = count_first_read(inode);
   if (is_hit) {
     add_hit_credit(inode);
@@ -208,7 +235,7 @@ void Prefetcher::prefetch_neighbours(bool may_evict) {
       return;
     }
     const std::uint64_t size = file->attributes.size;
-    if (size > 0 && is_prefetchable(file)) {
+    if (size > 0 && is_prefetchable(file) && !is_cached(*file, {file->get_id(), 0, 1})) {
       const std::size_t max_length = std::min(credit_bytes_, kMaxTransferBytes);
       const std::size_t length =
           size <= max_length ? size : max_length / kKernelReadBytes * kKernelReadBytes;

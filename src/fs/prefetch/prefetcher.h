@@ -3,7 +3,8 @@
 // fetched is bounded by a multiple of the volume that was used. See journal/design/prefetching.md.
 //
 // A result is what FileSystem::read_file() could have returned: prefetched data is used only while
-// its inode has the same version, and on a reader only after a confirmation. Not thread-safe.
+// its inode has the same version, and on a reader only after a confirmation or under its lease. Not
+// thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,6 +29,7 @@ class Prefetcher {
   explicit Prefetcher(FileSystem& file_system, std::size_t capacity_bytes = kDefaultCapacityBytes)
       : file_system_(file_system),
         loaded_version_(file_system.get_known_log_index()),
+        max_kept_file_bytes_(capacity_bytes / 2),
         cache_(capacity_bytes, [this](InodeId inode_id) {
           cursor_.restore_file(file_system_.get_tree(), inode_id);
         }) {}
@@ -55,11 +57,15 @@ class Prefetcher {
     std::uint64_t window_bytes = 0;
   };
 
+  [[nodiscard]] bool is_live_reader() const;
   [[nodiscard]] bool needs_confirmation() const;
+  // Returns whether the file's chunks stay after they have been read.
+  [[nodiscard]] bool is_kept(const Inode* inode) const;
   [[nodiscard]] bool is_prefetchable(const Inode* inode) const;
   [[nodiscard]] bool is_evicted_small_file(const Inode* inode) const;
   [[nodiscard]] bool is_cached(const Inode& inode, const Extent& range) const;
   void read_volume(const Extent& range, FileCallback<Bytes> callback, bool is_prefetch = false);
+  void read_and_keep(const Inode& inode, const Extent& range, FileCallback<Bytes> callback);
   void read_cache(const Extent& range, const FileCallback<Bytes>& callback);
   void prefetch_stream(const Inode& inode, const Extent& range);
   // Returns the credit that the read earns if it is a miss.
@@ -71,10 +77,12 @@ class Prefetcher {
 
   FileSystem& file_system_;
   std::uint64_t loaded_version_;
+  std::size_t max_kept_file_bytes_;
   ChunkCache cache_;
   absl::flat_hash_map<InodeId, Stream> streams_;
   TreeCursor cursor_;
   std::uint64_t read_file_count_ = 0;
+  std::uint64_t repeated_miss_count_ = 0;  // In a row, of files that the cursor has passed.
   absl::flat_hash_map<InodeId, std::uint64_t> read_counts_by_directory_;
   std::size_t credit_bytes_ = 0;  // For the neighbours.
 };

@@ -24,6 +24,9 @@ class TreeCursor {
   // same until skip_file() or an access.
   const Inode* find_next_file(const FileTree& tree);
   void skip_file(const Inode& file) { skipped_ids_.insert(file.get_id()); }
+  [[nodiscard]] bool is_skipped(const Inode& file) const {
+    return skipped_ids_.contains(file.get_id());
+  }
   // Undoes skip_file(). The file becomes the farthest of its directory.
   void restore_file(const FileTree& tree, InodeId inode_id);
 

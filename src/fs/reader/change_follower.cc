@@ -2,6 +2,26 @@
 
 namespace ramvol {
 
+ChangeFollower::ChangeFollower(FileSystem& file_system, ReaderSession& session, ReaderCache& cache)
+    : file_system_(file_system), session_(session), cache_(cache) {
+  file_system.get_lease().set_change_handler(
+      std::bind_front(&ChangeFollower::drop_changed_state, this));
+}
+
+// Sizes and names cannot be dropped. The writer waits for their update once they are registered.
+bool ChangeFollower::drop_changed_state(const TreeLease::Changes& changes) {
+  const bool is_registered = session_.confirm_registrations(changes);
+  has_lease_notice_ = !cache_.drop_changed_data(changes) || !is_registered;
+  return !has_lease_notice_;
+}
+
+void ChangeFollower::poll_lease() {
+  TreeLease& lease = file_system_.get_lease();
+  if (has_lease_notice_ && drop_changed_state(lease.get_unacknowledged_changes())) {
+    lease.acknowledge_changes();
+  }
+}
+
 void ChangeFollower::poll() {
   if (!is_applying_ && !is_final_ && answer_count_ != session_.get_answer_count() &&
       (session_.get_notice() != current_notice_ || file_system_.is_sealed())) {

@@ -2,6 +2,8 @@
 // the kernel up to date, for which a writer's acknowledgement can wait. The second finds the
 // orphans that the kernel still refers to, for which only a writer without space waits. The first
 // stage of a notice does not wait for the second stage of an earlier one.
+//
+// The notices of the TreeLease precede those, because their writes wait for them to commit.
 #pragma once
 
 #include "fs/reader/reader_session.h"
@@ -23,19 +25,23 @@ class ReaderCache {
   // Completes once the unlinked inodes of the earlier calls are dropped, or else registered with
   // InodeRegistration::kIsHeldOrphan if they have no name.
   virtual void release_orphans(const std::function<void(bool has_succeeded)>& completion) = 0;
+  // Starts to drop the data that `changes` outdate, and returns whether none of it is left.
+  virtual bool drop_changed_data(const TreeLease::Changes& changes) = 0;
 };
 
 class ChangeFollower {
  public:
-  ChangeFollower(FileSystem& file_system, ReaderSession& session, ReaderCache& cache)
-      : file_system_(file_system), session_(session), cache_(cache) {}
+  ChangeFollower(FileSystem& file_system, ReaderSession& session, ReaderCache& cache);
 
   // Call it before ReaderSession::poll(), and again after each completion.
   void poll();
+  // The same, for the notices of the lease.
+  void poll_lease();
 
  private:
   using Notice = ReaderSession::Notice;
 
+  bool drop_changed_state(const TreeLease::Changes& changes);
   void apply_changes();
   void release_orphans();
 
@@ -46,6 +52,7 @@ class ChangeFollower {
   std::optional<Notice> waiting_notice_;  // For the second stage.
   std::uint64_t answer_count_ = 0;        // At the last start. A failure waits for the next answer.
   bool is_applying_ = false;
+  bool has_lease_notice_ = false;  // It is not acknowledged yet.
   bool is_releasing_ = false;
   bool is_final_ = false;  // The cache has the tree of the sealed volume.
 };

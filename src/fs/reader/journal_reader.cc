@@ -28,8 +28,25 @@ void JournalReader::fetch(Extent file_range, Callback<Bytes> callback, ReadPrior
     fetch_sealed(file_range, std::move(callback), priority);
     return;
   }
-  waiting_requests_.push_back({file_range, std::move(callback), priority});
+  const bool has_lease = is_leased(file_range.stream_id);
+  if (has_lease && get_available_length(file_range) == 0) {
+    callback(Bytes());
+    return;
+  }
+  waiting_requests_.push_back(
+      {file_range, std::move(callback), priority, !has_lease && priority != ReadPriority::kBulk});
   start_read();
+}
+
+TreeLease& JournalReader::get_lease() {
+  if (!lease_) {
+    lease_ = std::make_unique<TreeLease>(channel_, *this);
+  }
+  return *lease_;
+}
+
+bool JournalReader::is_leased(InodeId inode_id) const {
+  return lease_ != nullptr && inode_id != 0 && !is_sealed_ && lease_->covers_inode(inode_id);
 }
 
 std::uint64_t JournalReader::get_available_length(const Extent& file_range) const {
@@ -105,7 +122,9 @@ void JournalReader::start_read() {
         return request.priority == ReadPriority::kBulk;
       });
   const auto min_log_index =
-      volume_read.is_prefetch ? std::optional(state_.log_index) : std::nullopt;
+      is_current_ && std::ranges::none_of(read.requests, &Request::needs_confirmation)
+          ? std::optional(state_.log_index)
+          : std::nullopt;
   ++active_read_count_;
   channel_.read_extents(
       std::move(volume_read),
@@ -130,6 +149,7 @@ void JournalReader::handle_read(ActiveRead& read, const Result<ReadResult>& resu
   if (result && is_current_) {
     load_count_ = 0;
     reads_index_ = false;
+    confirmed_index_ = std::max(confirmed_index_, result->log_index);
     is_sealed_ |= result->is_sealed;
     complete_requests(read, *result);
   }
@@ -181,6 +201,7 @@ Result<bool> JournalReader::restart_load(const Superblock& superblock) {
 void JournalReader::start_load(const Superblock& superblock) {
   mark_rare_branch("fs.reader_loads_checkpoint");
   state_ = {.superblock = superblock};
+  confirmed_index_ = 0;
   unlinked_ids_.reset();
   is_loading_ = true;
   is_journal_retired_ = false;

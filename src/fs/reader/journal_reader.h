@@ -8,6 +8,7 @@
 #include <deque>
 #include <vector>
 
+#include "fs/reader/tree_lease.h"
 #include "fs/tree/file_tree.h"
 #include "fs/volume_channel.h"
 
@@ -34,11 +35,19 @@ class JournalReader {
   void fetch(Extent file_range, Callback<Bytes> callback,
              ReadPriority priority = ReadPriority::kForeground);
 
+  // Only for a read attachment.
+  TreeLease& get_lease();
+  [[nodiscard]] bool is_tree_leased() const { return lease_ && lease_->is_tree_leased(); }
+  // Returns whether fetch() of the inode needs no confirmation, and for an empty range no read.
+  [[nodiscard]] bool is_leased(InodeId inode_id) const;
+
   // Consistent only during a callback of fetch(), or if is_current().
   [[nodiscard]] const FileTree& get_tree() const { return state_.tree; }
   // Returns whether the tree is whole, and at least as recent as during every callback so far.
   [[nodiscard]] bool is_current() const { return is_current_; }
   [[nodiscard]] std::uint64_t get_log_index() const { return state_.log_index; }
+  // Returns the latest index at which a read has found no write after get_log_index().
+  [[nodiscard]] std::uint64_t get_confirmed_index() const { return confirmed_index_; }
   // Returns whether the tree is final. fetch() then needs no round trip for an empty range.
   [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
@@ -56,6 +65,7 @@ class JournalReader {
     Extent file_range;
     Callback<Bytes> callback;
     ReadPriority priority;
+    bool needs_confirmation = true;
     std::uint64_t fetched_length = 0;
     bool is_retry = false;
   };
@@ -98,11 +108,13 @@ class JournalReader {
   std::optional<std::vector<InodeId>> unlinked_ids_;
   std::size_t window_bytes_ = 0;  // Of the journal tail in the next read.
   std::size_t active_read_count_ = 0;
-  std::size_t load_count_ = 0;  // Since requests last completed or failed.
-  Duration reload_duration_{};  // Of those loads, as far as it counts toward their timeout.
-  Time load_time_{};            // When the latest one began.
-  bool is_current_ = false;     // The tree reflects the whole journal at state_.log_index.
-  bool is_loading_ = true;      // The size of the last window says nothing about the next change.
+  std::uint64_t confirmed_index_ = 0;
+  std::unique_ptr<TreeLease> lease_;  // From its first use.
+  std::size_t load_count_ = 0;        // Since requests last completed or failed.
+  Duration reload_duration_{};        // Of those loads, as far as it counts toward their timeout.
+  Time load_time_{};                  // When the latest one began.
+  bool is_current_ = false;           // The tree reflects the whole journal at state_.log_index.
+  bool is_loading_ = true;  // The size of the last window says nothing about the next change.
   bool is_journal_retired_ = false;  // The volume is one epoch ahead of state_.
   bool is_sealed_ = false;
   bool needs_layers_ = false;    // The tree that the journal continues is not loaded yet.

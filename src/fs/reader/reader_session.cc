@@ -1,5 +1,7 @@
 #include "fs/reader/reader_session.h"
 
+#include <ranges>
+
 #include "base/coverage.h"
 #include "base/error.h"
 
@@ -22,6 +24,9 @@ void ReaderSession::stop() {
   if (phase_ == Phase::kRunning) {
     phase_ = Phase::kStopping;
     request_answer([this](const Result<void>& /*result*/) { phase_ = Phase::kEnded; });
+    tree_lease_.end_lease(std::bind_front(
+        channel_.guard_callback<void>([this](const Result<void>&) { has_lease_ended_ = true; }),
+        Result<void>()));
   }
 }
 
@@ -53,10 +58,30 @@ bool ReaderSession::is_confirmed(InodeId inode_id, std::uint64_t flag) const {
   return entry != registrations_.end() && (entry->second.confirmed_flags & flag) != 0;
 }
 
+bool ReaderSession::confirm_registrations(const TreeLease::Changes& changes) {
+  if (phase_ != Phase::kRunning || !tree_lease_.is_tree_leased() ||
+      (changed_ids_.empty() && !is_sending_registrations_)) {
+    return true;
+  }
+  const auto is_unconfirmed = [this](InodeId inode_id) {
+    const auto entry = registrations_.find(inode_id);
+    return entry != registrations_.end() &&
+           (entry->second.flags & ~entry->second.confirmed_flags) != 0;
+  };
+  const bool must_wait = changes.has_all_inodes || changes.has_all_data
+                             ? std::ranges::any_of(std::views::keys(registrations_), is_unconfirmed)
+                             : std::ranges::any_of(changes.inode_ids, is_unconfirmed);
+  has_report_ |= must_wait && !changed_ids_.empty();
+  return !must_wait;
+}
+
 void ReaderSession::get_leased_tree(InodeId inode_id, FileCallback<const FileTree*> callback) {
-  if (phase_ != Phase::kRunning ||
-      (is_confirmed(inode_id, InodeRegistration::kIsOpen) &&
-       channel_.get_time() < get_expiry_time(notice_.position.write_index))) {
+  if (tree_lease_.covers_inode(inode_id) &&
+      channel_.get_time() < get_expiry_time(file_system_.get_known_log_index())) {
+    file_system_.get_known_tree(std::move(callback));
+  } else if (phase_ != Phase::kRunning ||
+             (is_confirmed(inode_id, InodeRegistration::kIsOpen) &&
+              channel_.get_time() < get_session_expiry_time(notice_.position.write_index))) {
     get_noticed_tree(std::move(callback));
   } else {
     poll_for_tree(std::move(callback));
@@ -66,8 +91,9 @@ void ReaderSession::get_leased_tree(InodeId inode_id, FileCallback<const FileTre
 // The answer to a poll is confirmed like a read, so the registration costs no further round trip.
 void ReaderSession::confirm_directory(InodeId inode_id, FileCallback<const FileTree*> callback) {
   add_registration(inode_id, InodeRegistration::kIsDirectory);
-  if (phase_ != Phase::kRunning || is_confirmed(inode_id, InodeRegistration::kIsDirectory)) {
-    file_system_.confirm_tree(std::move(callback));
+  if (phase_ != Phase::kRunning || is_confirmed(inode_id, InodeRegistration::kIsDirectory) ||
+      tree_lease_.covers_inode(inode_id)) {
+    file_system_.confirm_inode(inode_id, std::move(callback));
   } else {
     poll_for_tree(std::move(callback));
   }
@@ -90,6 +116,10 @@ void ReaderSession::get_noticed_tree(FileCallback<const FileTree*> callback) {
 }
 
 Time ReaderSession::get_expiry_time(LogIndex log_index) const {
+  return std::min(get_session_expiry_time(log_index), tree_lease_.get_expiry_time());
+}
+
+Time ReaderSession::get_session_expiry_time(LogIndex log_index) const {
   if (phase_ >= Phase::kStopping) {
     return kNever;
   }

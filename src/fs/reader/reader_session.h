@@ -27,7 +27,8 @@ class ReaderSession {
   // Calls `callback` once the session is in the log. Only trees that are confirmed after that may
   // resolve a name. A session that the leader ends is replaced by a new one.
   void start(Callback<void> callback);
-  // Ends the session for good, once the kernel has no page left or the volume is sealed.
+  // Ends the session and the read lease for good, once the kernel has no page left or the volume is
+  // sealed.
   void stop();
   // Returns when to call again. Call it after every batch of other calls too.
   Time poll();
@@ -35,10 +36,13 @@ class ReaderSession {
   // `flags` are those of InodeRegistration. The next poll reports the change.
   void add_registration(InodeId inode_id, std::uint64_t flags);
   void remove_registration(InodeId inode_id, std::uint64_t flags);
+  // Under a lease on the tree, the next two complete before the leader has the registration. This
+  // returns whether it has those of all changed inodes, and otherwise sends them.
+  bool confirm_registrations(const TreeLease::Changes& changes);
   // For an open file that has been added. Renews the lease unless it covers the file, and calls
   // `callback` with a tree that has every write that may not have waited for this reader.
   void get_leased_tree(InodeId inode_id, FileCallback<const FileTree*> callback);
-  // Like FileSystem::confirm_tree(), and registers a directory first.
+  // Like FileSystem::confirm_inode(), and registers a directory first.
   void confirm_directory(InodeId inode_id, FileCallback<const FileTree*> callback);
 
   [[nodiscard]] const Notice& get_notice() const { return notice_; }
@@ -50,14 +54,16 @@ class ReaderSession {
   void report_applied_notice(const Notice& notice);
 
   // Returns until when the kernel may use the state of the registered files as of `log_index`.
+  // The second ignores the TreeLease.
   [[nodiscard]] Time get_expiry_time(LogIndex log_index) const;
+  [[nodiscard]] Time get_session_expiry_time(LogIndex log_index) const;
   [[nodiscard]] LogIndex get_current_index() const { return current_index_; }
   // Returns nothing unless an answer has shown that the log has the present session.
   [[nodiscard]] std::optional<std::uint64_t> find_session_id() const {
     return is_logged_ && table_id_ >= kMinSessionTableId ? std::optional(reader_id_) : std::nullopt;
   }
   // Returns whether stop() has been answered, or has failed.
-  [[nodiscard]] bool has_ended() const { return phase_ == Phase::kEnded; }
+  [[nodiscard]] bool has_ended() const { return phase_ == Phase::kEnded && has_lease_ended_; }
 
  private:
   enum class Phase : std::uint8_t { kNew, kRunning, kStopping, kEnded };
@@ -99,6 +105,7 @@ class ReaderSession {
 
   FileSystem& file_system_;
   VolumeChannel& channel_ = file_system_.get_channel();
+  TreeLease& tree_lease_ = file_system_.get_lease();
   ReaderSessionIo& io_ = *channel_.get_volume().get_reader_session_io();
   absl::btree_map<InodeId, Registration> registrations_;
   absl::btree_set<InodeId> changed_ids_;  // Their flags may differ from their sent_flags.
@@ -116,6 +123,7 @@ class ReaderSession {
   int active_poll_count_ = 0;
   Phase phase_ = Phase::kNew;
   bool is_logged_ = false;  // A poll of reader_id_ has been answered.
+  bool has_lease_ended_ = false;
   bool is_sending_registrations_ = false;
   bool has_report_ = false;  // The next poll is due even if one is in flight.
 };

@@ -60,6 +60,10 @@ void ChangeApplier::apply_changes(const FileTree& tree, const UnlinkedIds& unlin
   countdown.finish();
 }
 
+bool ChangeApplier::drop_changed_data(const TreeLease::Changes& changes) {
+  return updater_.get_page_reader().drop_changed_pages(changes);
+}
+
 // The kernel has forgotten most files of a removed directory together with that directory's name.
 void ChangeApplier::release_orphans(const std::function<void(bool has_succeeded)>& completion) {
   file_system_.get_known_tree([=, this](const FileResult<const FileTree*>& tree) {

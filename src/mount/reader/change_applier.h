@@ -29,6 +29,7 @@ class ChangeApplier final : public ReaderCache {
   void apply_changes(const FileTree& tree, const UnlinkedIds& unlinked_ids,
                      const std::function<void(bool has_succeeded)>& completion) override;
   void release_orphans(const std::function<void(bool has_succeeded)>& completion) override;
+  bool drop_changed_data(const TreeLease::Changes& changes) override;
 
   // For a file that the kernel has been given under a probe's private name.
   void record_private_name(InodeId inode_id) { unlinked_ids_.insert(inode_id); }

@@ -61,6 +61,7 @@ Time InodeUpdater::poll() {
     follower_.poll();
   }
   const Time expiry_time = page_reader_.poll();
+  follower_.poll_lease();
   start_next_update();
   return std::min(
       {expiry_time, remainder_time, lookup_deadline_, reader_session_.poll(), watchdog_.poll()});
@@ -75,7 +76,7 @@ void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> 
   if (inode_id != kRootInodeId && view_.has_directory(inode_id)) {
     reader_session_.confirm_directory(inode_id, std::move(handle_tree));
   } else {
-    file_system_.confirm_tree(std::move(handle_tree));
+    file_system_.confirm_inode(inode_id, std::move(handle_tree));
   }
 }
 

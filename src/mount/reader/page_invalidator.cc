@@ -24,11 +24,20 @@ void PageInvalidator::add_pages(const Extent& range) {
 }
 
 void PageInvalidator::drop_pages() {
-  for (const auto& [inode_id, pages] : std::exchange(filled_pages_, {})) {
+  drop_pages([](InodeId /*inode_id*/) { return true; });
+}
+
+void PageInvalidator::drop_pages(absl::FunctionRef<bool(InodeId)> predicate) {
+  absl::erase_if(filled_pages_, [&](const auto& entry) {
+    const auto& [inode_id, pages] = entry;
+    if (!predicate(inode_id)) {
+      return false;
+    }
     for (const auto& [end_page, start] : pages.get_ranges()) {
       expired_pages_[inode_id].add_range({start.first, end_page});
     }
-  }
+    return true;
+  });
   if (is_idle()) {
     start_batch();
   }
@@ -64,12 +73,16 @@ void PageInvalidator::start_batch() {
       [this](int /*error*/) { start_batch(); });
 }
 
-bool PageInvalidator::is_blocked_by(const Extent& range) const {
+bool PageInvalidator::is_dropping(const Extent& range) const {
   const auto overlaps_range = [&](const Extent& other) {
     return other.stream_id == range.stream_id && other.offset < range.offset + range.length &&
            range.offset < other.offset + other.length;
   };
-  return std::ranges::any_of(batch_, overlaps_range) && is_thread_blocked(thread_->get_thread_id());
+  return std::ranges::any_of(batch_, overlaps_range);
+}
+
+bool PageInvalidator::is_blocked_by(const Extent& range) const {
+  return is_dropping(range) && is_thread_blocked(thread_->get_thread_id());
 }
 
 }  // namespace ramvol

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "fs/file_types.h"
 #include "fs/tree/page_set.h"
@@ -28,12 +29,16 @@ class PageInvalidator {
 
   // Starts to drop all pages that have been added so far.
   void drop_pages();
+  // The same for the files that `predicate` selects.
+  void drop_pages(absl::FunctionRef<bool(InodeId)> predicate);
   void poll() { thread_->poll(); }
 
   // Requests must be handled until this returns true; only then may the object be destroyed.
   [[nodiscard]] bool is_idle() const { return thread_->is_idle(); }
   // Increases with each task of the thread.
   [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
+  // Returns whether the thread is dropping a page of `range`.
+  [[nodiscard]] bool is_dropping(const Extent& range) const;
   // Returns whether the thread may be waiting for the read of `range`. That happens if the kernel
   // has evicted a page, and locks it again just before its notification.
   [[nodiscard]] bool is_blocked_by(const Extent& range) const;

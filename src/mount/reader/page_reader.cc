@@ -16,6 +16,11 @@ constexpr Duration kSizeRaiseDelay = 200ms;
 constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout;
 // The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
 constexpr Duration kBlockedInvalidationTimeout = 100ms;
+// Between the confirmations of reads that wait for a write to commit.
+constexpr Duration kCommitCheckInterval = 1ms;
+// Such reads delay the next write to their file by at most this. Otherwise a writer that always has
+// one in flight would starve them.
+constexpr Duration kMaxNoticeDelay = 50ms;
 
 }  // namespace
 
@@ -25,6 +30,7 @@ void PageReader::read_pages(const Extent& range, FileCallback<Bytes> callback) {
     return;
   }
   invalidator_.remove_pages(range);
+  tree_lease_.add_file(range.stream_id);
   reads_.emplace(next_read_id_, Read{range, std::move(callback)});
   watchdog_.add_file(probes_, range.stream_id, [this, read_id = next_read_id_++](bool may_cache) {
     may_cache || file_system_.is_sealed() ? fetch_data(read_id)
@@ -37,6 +43,7 @@ void PageReader::fetch_data(std::uint64_t read_id) {
     return;
   }
   const auto [inode_id, offset, length] = reads_.at(read_id).range;
+  reads_.at(read_id).version = file_system_.get_known_version(inode_id);
   view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
   prefetcher_.read_file(inode_id, offset, length,
                         std::bind_front(&PageReader::handle_data, this, read_id));
@@ -48,12 +55,23 @@ void PageReader::handle_data(std::uint64_t read_id, const FileResult<Bytes>& dat
     complete_read(read_id, data);
     return;
   }
-  if (get_time() >= reader_session_.get_expiry_time(file_system_.get_known_log_index())) {
+  Read& read = iterator->second;
+  const auto [inode_id, offset, length] = read.range;
+  const Inode* inode = file_system_.get_tree().find_inode(inode_id);
+  if (inode != nullptr && inode->version != read.version &&
+      !file_system_.get_channel().get_layers().empty()) {
+    fetch_data(read_id);  // The file may have changed while a layer was read.
+    return;
+  }
+  read.version = file_system_.get_known_version(inode_id);
+  if (get_time() >= reader_session_.get_session_expiry_time(file_system_.get_known_log_index())) {
     await_lease(read_id, *data);
     return;
   }
-  Read& read = iterator->second;
-  const auto [inode_id, offset, length] = read.range;
+  if (!may_fill_pages(read)) {
+    await_commit(read_id, *data);
+    return;
+  }
   if (watchdog_.get_file_table().record_page(inode_id)) {
     record_raised_size(inode_id);
   }
@@ -65,6 +83,74 @@ void PageReader::handle_data(std::uint64_t read_id, const FileResult<Bytes>& dat
   read.file_size = file_system_.get_known_status(inode_id)->size;
   read.data.assign(data->begin(), data->end());
   truncate_file(read_id, inode_id, *read.file_size);
+}
+
+// A page that is filled before the acknowledgement of a notice is dropped again, which delays that.
+// So only a read fills one that is older than the notice, or for which the drop waits.
+bool PageReader::may_fill_pages(const Read& read) const {
+  const InodeId inode_id = read.range.stream_id;
+  return invalidator_.is_dropping(read.range) ||
+         (tree_lease_.may_cache_file(inode_id) &&
+          (!tree_lease_.get_unacknowledged_changes().has_data(inode_id) ||
+           read.wait_start_time <= notice_time_));
+}
+
+void PageReader::await_commit(std::uint64_t read_id, Bytes data) {
+  Read& read = reads_.at(read_id);
+  read.retry_deadline = std::min(read.retry_deadline, get_time() + kLeaseRetryTimeout);
+  read.wait_start_time = std::min(read.wait_start_time, get_time());
+  read.data.assign(data.begin(), data.end());
+  waiting_read_ids_.push_back(read_id);
+}
+
+// Returns when to call again.
+Time PageReader::resume_reads() {
+  for (const std::uint64_t read_id : std::exchange(waiting_read_ids_, {})) {
+    const auto entry = reads_.find(read_id);
+    if (entry == reads_.end()) {
+      continue;
+    }
+    Read& read = entry->second;
+    if (!may_fill_pages(read)) {
+      get_time() < read.retry_deadline ? waiting_read_ids_.push_back(read_id)
+                                       : complete_read(read_id, tl::unexpected(EIO));
+    } else if (read.version == file_system_.get_known_version(read.range.stream_id)) {
+      const std::vector<std::byte> data = std::exchange(read.data, {});
+      handle_data(read_id, Bytes(data));
+    } else {
+      fetch_data(read_id);
+    }
+  }
+  if (waiting_read_ids_.empty()) {
+    return kNever;
+  }
+  if (get_time() >= confirmation_time_) {
+    confirmation_time_ = kNever;
+    file_system_.confirm_tree([this](const FileResult<const FileTree*>& /*tree*/) {
+      confirmation_time_ = get_time() + kCommitCheckInterval;
+    });
+  }
+  return get_time() + kCommitCheckInterval;
+}
+
+bool PageReader::drop_changed_pages(const TreeLease::Changes& changes) {
+  notice_time_ = std::min(notice_time_, get_time());
+  const bool awaits_read = std::ranges::any_of(reads_, [&](const auto& entry) {
+    const Read& read = entry.second;
+    return changes.has_data(read.range.stream_id) &&
+           (read.file_size ||
+            (read.wait_start_time <= notice_time_ && get_time() < notice_time_ + kMaxNoticeDelay));
+  });
+  if (awaits_read) {
+    return false;
+  }
+  // The change to an orphan may be its deletion, after which its pages cannot be read again.
+  invalidator_.drop_pages([&](InodeId inode_id) {
+    return changes.has_data(inode_id) &&
+           (has_name(file_system_.get_tree(), inode_id) || !file_system_.is_tree_current());
+  });
+  notice_time_ = invalidator_.is_idle() ? kNever : notice_time_;
+  return invalidator_.is_idle();
 }
 
 // Keeps `data` unless the file has changed, because on a slow link a read can outlast every lease.
@@ -149,6 +235,7 @@ void PageReader::remove_file(InodeId inode_id) {
     record_raised_size(inode_id);
   }
   invalidator_.remove_file(inode_id);
+  tree_lease_.remove_file(inode_id);
   watchdog_.remove_file(inode_id);
 }
 
@@ -207,6 +294,11 @@ void PageReader::notify_lease_observer() {
 
 Time PageReader::poll() {
   invalidator_.poll();
+  const Time resume_time = resume_reads();
+  return std::min(resume_time, poll_expiry());
+}
+
+Time PageReader::poll_expiry() {
   for (const InodeId inode_id : watchdog_.get_file_table().take_raised_files()) {
     record_raised_size(inode_id);
   }

@@ -4,6 +4,9 @@
 // The kernel pads a short read with zeros up to its own size. So after a truncation the reply waits
 // until a probe has lowered that size. That probe then waits for the page that the read has locked,
 // so a second one reports the new size.
+//
+// A file with cached pages is part of the TreeLease. Its pages are dropped before a write to it
+// commits, and are filled again only once that write is in the tree.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -39,6 +42,8 @@ class PageReader {
         lease_observer_(std::move(lease_observer)) {}
 
   void read_pages(const Extent& range, FileCallback<Bytes> callback);
+  // See ReaderCache::drop_changed_data().
+  bool drop_changed_pages(const TreeLease::Changes& changes);
 
   // Call it whenever the kernel gets the size of an open file from the present tree.
   void record_size(InodeId inode_id);
@@ -64,11 +69,17 @@ class PageReader {
     Time retry_deadline = kNever;
     std::optional<std::uint64_t> file_size;  // Is set while the read waits for a truncation.
     std::vector<std::byte> data;
+    std::uint64_t version = 0;      // Of the file: when the fetch began, or else that of `data`.
+    Time wait_start_time = kNever;  // Of its first wait for a commit.
   };
 
   [[nodiscard]] Time get_time() const { return file_system_.get_channel().get_time(); }
   void fetch_data(std::uint64_t read_id);
   void handle_data(std::uint64_t read_id, const FileResult<Bytes>& data);
+  [[nodiscard]] bool may_fill_pages(const Read& read) const;
+  void await_commit(std::uint64_t read_id, Bytes data);
+  Time resume_reads();
+  Time poll_expiry();
   void await_lease(std::uint64_t read_id, Bytes data);
   void truncate_file(std::uint64_t read_id, InodeId inode_id, std::uint64_t size);
   void complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size);
@@ -82,6 +93,7 @@ class PageReader {
   void fail_blocking_reads();
 
   FileSystem& file_system_;
+  TreeLease& tree_lease_ = file_system_.get_lease();
   ReaderSession& reader_session_;
   Prefetcher& prefetcher_;
   FuseSession& session_;
@@ -96,6 +108,9 @@ class PageReader {
   Time lease_retry_deadline_ = kNever;  // Set while that time has passed, and there is no lease.
   absl::btree_map<std::uint64_t, Read> reads_;
   std::uint64_t next_read_id_ = 0;
+  std::vector<std::uint64_t> waiting_read_ids_;  // They wait for the lease or for a commit.
+  Time confirmation_time_{};   // Of the next confirmation for them. kNever while one is in flight.
+  Time notice_time_ = kNever;  // When the unacknowledged changes of tree_lease_ arrived.
   Time expiry_time_ = kNever;
   std::vector<InodeId> expiring_ids_;  // Their sizes are raised once the pages are dropped.
   Time raise_time_{};

@@ -54,6 +54,9 @@ ReaderMount::~ReaderMount() {
 Result<void> ReaderMount::start() {
   RAMVOL_RETURN_IF_ERROR(run_until_complete(
       loop, [this](Callback<void> callback) { reader_session_.start(std::move(callback)); }));
+  if (options.has_read_lease) {
+    file_system->get_lease().lease_tree();
+  }
   const Result<void> result = start_serving();
   if (!result) {
     end_reader_session();

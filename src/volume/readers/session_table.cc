@@ -40,6 +40,9 @@ SessionTable::SessionTable(std::span<const SessionRecord> records, LogIndex star
                            Duration now)
     : start_index_(start_index), applied_index_(start_index) {
   for (const SessionRecord& record : records) {
+    if (record.has_flag(SessionRecord::kIsReadLease)) {
+      continue;
+    }
     const bool has_lease = !record.has_flag(SessionRecord::kIsSuspended);
     const Duration poll_time = now - record.silence_duration;
     sessions_[record.reader_id] = {

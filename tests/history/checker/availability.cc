@@ -185,13 +185,14 @@ void check_quorum_loss(const ClientHistory& client, const Event& event, Report& 
   for (; record != client.records.end() && record->invoke_time < event.end_time; ++record) {
     ++report.counts["operations_sent_without_quorum"];
     // A mount with a lease may answer reads and defer writes, until its attachment lapses.
-    const bool may_be_cached = client.has_read_lease() &&
+    const bool may_be_cached = client.is_writer() && client.has_read_lease() &&
                                (record->kind == OperationKind::kRead || record->is_deferred) &&
                                record->invoke_time < event.start_time + kFailoverTime;
-    // A reader's kernel answers a sendfile from its pages until the reader's lease ends.
+    // Until its lease ends, a leased reader answers any read, and a reader's kernel a sendfile.
     const bool is_under_lease =
         !client.is_writer() &&
-        static_cast<AccessMethod>(record->method) == AccessMethod::kSendfile &&
+        (client.has_read_lease() ||
+         static_cast<AccessMethod>(record->method) == AccessMethod::kSendfile) &&
         record->invoke_time < event.start_time + kReaderLeaseTime;
     if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached &&
         !is_under_lease) {

@@ -102,11 +102,8 @@ void check_linearizability(const VolumeHistory& history, const WriteOrder& order
       in_flight.pop();
     }
     if (operation.record->kind == OperationKind::kRead) {
-      // A reader's kernel answers these alone. Its pages must have every acknowledged write.
       const auto method = static_cast<AccessMethod>(operation.record->method);
-      const bool is_unordered =
-          (method == AccessMethod::kMapping && options.has_unordered_mappings) ||
-          (method == AccessMethod::kSendfile && !operation.client->is_writer());
+      const bool is_unordered = method == AccessMethod::kMapping && options.has_unordered_mappings;
       operation.state = check_read(operation, is_unordered ? latest_write : latest, order, report);
     } else if (latest != nullptr && latest->state >= operation.state) {
       report.add_violation("overlapping_writers",

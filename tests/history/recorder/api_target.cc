@@ -141,8 +141,10 @@ class ApiTarget : public Target {
 Result<std::unique_ptr<Target>> open_api_target(const TargetOptions& options) {
   const auto client = open_client("", {.skips_deadline_check = options.skips_deadline_check});
   RAMVOL_RETURN_IF_ERROR(client);
+  const AttachMode read_mode =
+      options.mode == WriterMode::kLeaseReads ? AttachMode::kLeasedRead : AttachMode::kRead;
   const auto attachment = (*client)->attach(
-      options.location, {.mode = options.is_writer ? AttachMode::kWrite : AttachMode::kRead,
+      options.location, {.mode = options.is_writer ? AttachMode::kWrite : read_mode,
                          .busy_timeout = std::chrono::seconds(20)});
   RAMVOL_RETURN_IF_ERROR(attachment);
   const auto other_attachment =

@@ -155,7 +155,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, WriterMode> modes = {{"lease-reads", WriterMode::kLeaseReads},
                                                    {"write-back", WriterMode::kWriteBack},
                                                    {"async", WriterMode::kAsync}};
-  app.add_option("--mode", options.target.mode, "The option of the writable mount")
+  app.add_option("--mode", options.target.mode, "The option of the mount or reader")
       ->transform(CLI::CheckedTransformer(modes));
   app.add_option("--processes", options.process_count, "Processes that share pages of the mount")
       ->check(CLI::Range(std::size_t{1}, kMaxProcessCount));

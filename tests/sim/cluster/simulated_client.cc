@@ -127,7 +127,10 @@ void SimulatedClient::attach_async(VolumeId volume_id, bool is_writer, Duration 
   VolumeRoute route = options_.uses_initial_routes ? volume.initial_route : volume.route;
   route.volume_key = volume_keys_[volume_id];
   data_client_->attach(
-      {.route = std::move(route), .is_writer = is_writer, .busy_timeout = busy_timeout},
+      {.route = std::move(route),
+       .is_writer = is_writer,
+       .busy_timeout = busy_timeout,
+       .leases_reads = !is_writer && options_.leases_reads},
       [this, &history, callback = std::move(callback), invocation = history.allocate_event_index(),
        start_time = get_scheduler().get_time()](Result<std::shared_ptr<VolumeIo>> result) {
         if (!result) {

@@ -26,6 +26,7 @@ struct ClientOptions {
   std::optional<Key> secret;  // Empty: that of SimulatedCluster::set_secret().
   CredentialSources credential_sources;
   bool uses_initial_routes = false;  // Attaches with the route from the creation, as with a token.
+  bool leases_reads = false;         // For its read attachments.
   const Host* colocated_node = nullptr;   // Counts as local, but has its own clock and faults.
   Duration max_operation_duration = 10s;  // Raise it only for a load that itself takes longer.
 };

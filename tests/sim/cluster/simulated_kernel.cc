@@ -7,6 +7,7 @@ namespace ramvol::sim {
 Time SimulatedKernel::poll() {
   if (!is_stuck) {
     follower_.poll();
+    follower_.poll_lease();
   }
   return session_.poll();
 }

@@ -38,6 +38,7 @@ class SimulatedKernel final : private ReaderCache {
   void apply_changes(const FileTree& tree, const UnlinkedIds& unlinked_ids,
                      const std::function<void(bool has_succeeded)>& completion) override;
   void release_orphans(const std::function<void(bool has_succeeded)>& completion) override;
+  bool drop_changed_data(const TreeLease::Changes& /*changes*/) override { return !is_stuck; }
 
   FileSystem& file_system_;
   ReaderSession session_{file_system_};

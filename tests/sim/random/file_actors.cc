@@ -59,7 +59,8 @@ class FileActor : public Actor, private Poller {
                            min_version = volume_.files.get_min_version(file_index)](File file) {
       // Reads under the deadline assume a clock that counts the pauses of the process.
       const bool may_be_stale =
-          mode_ != WriterMode::kStrict && client_.get_freeze_end_time() > SimulatedTime::min();
+          (mode_ != WriterMode::kStrict && client_.get_freeze_end_time() > SimulatedTime::min()) ||
+          (file_system_->is_tree_leased() && !workload_.has_safe_lease(client_));
       if (!may_be_stale && !volume_.files.observe_content(file_index, min_version, file.content)) {
         report_content(file_index, file, "which is stale or was never written");
       }
@@ -81,6 +82,9 @@ class FileActor : public Actor, private Poller {
           if (!status && status.error() == ENOENT) {
             callback({});
           } else if (check_file_result(status)) {
+            if (!is_writer()) {
+              volume_.record_shown_status(*status);
+            }
             file_system_->read_file(
                 kRootCaller, status->inode_id, 0, kMaxTransferBytes,
                 [=, this](const FileResult<Bytes>& data) {
@@ -131,7 +135,7 @@ class FileActor : public Actor, private Poller {
   Time poll() final { return std::min(file_system_->poll(), poll_kernel()); }
 };
 
-// Has a session, and keeps one file referenced or open for a while.
+// Has a session and perhaps a read lease, and keeps one file referenced or open for a while.
 class FileReader : public FileActor {
  public:
   explicit FileReader(const ActorContext& context) : FileActor(context, /*is_writer=*/false) {}
@@ -140,6 +144,9 @@ class FileReader : public FileActor {
   void handle_mount() override {
     kernel_ = std::make_unique<SimulatedKernel>(*file_system_);
     kernel_->get_session().start([this](const Result<void>& result) {
+      if (result && workload_.has_safe_lease(client_) && random_.draw_boolean(0.5)) {
+        file_system_->get_lease().lease_tree();
+      }
       check_result(result) ? start_step() : unmount_volume();
     });
   }
@@ -155,6 +162,7 @@ class FileReader : public FileActor {
       return kNever;
     }
     check_cached_status();
+    check_leased_tree();
     return kernel_->poll();
   }
 
@@ -167,6 +175,22 @@ class FileReader : public FileActor {
       client_.get_scheduler().report_violation(
           "{} caches inode_id={} of volume_id={} from before an acknowledged change",
           client_.get_name(), held_id_, volume_.volume_id);
+    }
+  }
+
+  // A leased read could happen at any poll. Times also identify the changes that others have seen.
+  void check_leased_tree() {
+    if (!workload_.has_safe_lease(client_)) {
+      return;
+    }
+    for (const auto& [inode_id, time] : volume_.shown_times) {
+      const Inode* inode = file_system_->get_tree().find_inode(inode_id);
+      if (inode != nullptr && inode->attributes.change_time.seconds < time.seconds &&
+          file_system_->get_lease().covers_inode(inode_id)) {
+        client_.get_scheduler().report_violation(
+            "{} has leased inode_id={} of volume_id={} from before a change that was shown",
+            client_.get_name(), inode_id, volume_.volume_id);
+      }
     }
   }
 
@@ -354,6 +378,9 @@ class FileWriter : public FileActor {
       } else if (!check_file_result(status)) {
         return;
       } else if (change) {
+        if (!is_deferred) {
+          volume_.record_shown_status(*status);
+        }
         if (change->file.inode_id == files_[change->file_index].inode_id &&
             change->file.content != files_[change->file_index].content) {
           change_times_[status->inode_id] = status->modification_time;

@@ -18,6 +18,15 @@ class Actor;
 
 // The state that the actors of one volume share.
 struct VolumeWorkload {
+  void record_shown_status(const FileStatus& status) {
+    constexpr std::size_t kMaxInodeCount = 4 * kFileCount;
+    std::int64_t& seconds = shown_times[status.inode_id].seconds;
+    seconds = std::max(seconds, status.change_time.seconds);
+    if (shown_times.size() > kMaxInodeCount) {
+      shown_times.erase(shown_times.begin());
+    }
+  }
+
   VolumeId volume_id{};
   RequestGenerator generator;
   Duration max_think_time{};
@@ -30,6 +39,8 @@ struct VolumeWorkload {
   std::uint64_t max_writer_term = 0;
   // The modification time of each file's last acknowledged change to its data or size.
   std::map<InodeId, Timestamp> acknowledged_times;
+  // The latest change time of the newest files that was acknowledged, or that a reader has seen.
+  std::map<InodeId, Timestamp> shown_times;
 
   // The operator sets these before it tries, so they say which errors are legitimate.
   bool may_be_sealed = false;

@@ -31,14 +31,14 @@ class ClientSpecification:
     is_writer: bool
     recorder_options: Sequence[object] = ()
     host_name: str = "local"
-    mode: Sequence[str] = ()  # One of WRITER_MODES.
+    mode: Sequence[str] = ()  # One of WRITER_MODES. A reader can have --lease-reads.
     ending: str = "sigterm"  # One of MOUNT_ENDINGS.
     has_full_volume: bool = False  # The writers fill the volume repeatedly.
     reserves_space: bool = False  # For mapped stores, so that a full volume fails no mount.
     history_name: str = ""  # The volume's name by default. A clone continues its parent's history.
 
     def get_front_end_options(self) -> list[str]:
-        return ["--wait", "20s", *self.mode] if self.is_writer else ["--read-only"]
+        return [*(["--wait", "20s"] if self.is_writer else ["--read-only"]), *self.mode]
 
 
 @dataclasses.dataclass

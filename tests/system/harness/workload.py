@@ -125,13 +125,14 @@ class Workload:
         if interface == "mount":
             recorder_options += ["--processes", volume.process_count]
         is_writable_mount = is_writer and interface == "mount"
+        reader_mode = ("--lease-reads",) if not is_writer and random.random() < 0.5 else ()
         return ClientSpecification(
             volume_name,
             interface,
             is_writer,
             recorder_options,
             host_name=random.choice(list(self._hosts)),
-            mode=next(self._modes) if is_writable_mount else (),
+            mode=next(self._modes) if is_writable_mount else reader_mode,
             ending=random.choice(MOUNT_ENDINGS) if is_writable_mount else "sigterm",
             has_full_volume=volume.is_filled,
             reserves_space=volume.is_filled and is_writer and random.random() < 0.5,
