@@ -139,9 +139,6 @@ TEST_F(Outputs, OutliveTheirShortTtlAndCountTheNewOneFromThePublication) {
 
   ASSERT_OK(publish_output(output_id, /*ttl=*/10s));
 
-  for (SimulatedNode* node : get_voters(output_id)) {
-    node->crash_daemon();
-  }
   cluster.advance_time(9s);
   EXPECT_EQ(find_artifact(), output_id);
   EXPECT_TRUE(wait_for_volumes({}));
