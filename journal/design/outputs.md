@@ -53,3 +53,8 @@ Leaving the directory unmounted would show the files of an earlier job and leave
 
 A threshold on the version's usage would make a tool with a limit near the size start cold in every other job. The evidence is `ENOSPC` in a job that then publishes nothing, so one job still fails.
 A job that has restored a full fallback key cannot delete it, and fails until a job of that key has.
+
+## Tests
+
+Eight rules were broken on purpose, seven of them in one build, and each failed its scenario in `output_test.cc`. Three are kept as planted bugs: `replace_output_of_retry`, `grant_private_volume_twice` and `retire_sealed_output`.
+The missing restart of the ttl survived at first, because its scenario also crashed every daemon, which postponed the expiry. Without that crash the scenario fails.
