@@ -8,14 +8,16 @@ import os
 import random
 import shlex
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from suite.cache_cases import CHANGE_SCRIPT, CacheSettings, run_with_cache
 from suite.cluster import Client
 from suite.environment import create_directory, run_command
+from suite.job_definitions import check_lines
 from suite.samples import Sample, Systems, bind_new_stack
 
 TEXT_INTERVAL = 97  # One in this many files holds its own path.
+WALK_SCRIPT = "find files -type f -size -2 | wc -l"
 # Prints the peak memory, in KiB, of the ancestors of the command that are ramvol processes.
 MEMORY_SCRIPT = """
 pid=$PPID
@@ -49,29 +51,30 @@ def create_files(file_count: int, is_deep: bool, text_interval: int) -> None:
         os.close(descriptor)
 
 
-def measure_memory_mib(client: Client, key: str, script: str, stack: contextlib.ExitStack) -> float:
+def run_script(client: Client, key: str, script: str, expected: str,
+               stack: contextlib.ExitStack) -> Sample:
+    """The time is that from the launch to the end of `script`."""
     directory = create_directory(stack)
-    output = run_command(*client.build_command(
-        "run", "--cache", f"{key}:{directory}:no-save", "--", "bash", "-ec",
-        f'cd "$0"; ({script}) >/dev/null {MEMORY_SCRIPT}', directory))
-    return max(map(int, output.split())) / 1024
+    lines = run_command(
+        "bash", "-ec", 'echo $EPOCHREALTIME; "$@"', "bash",
+        *client.build_command("run", "--cache", f"{key}:{directory}", "--", "bash", "-ec",
+                              f'cd "$0"; {script}; echo $EPOCHREALTIME {MEMORY_SCRIPT}', directory)
+    ).splitlines()
+    check_lines(expected, lines[1].encode())
+    return {"seconds": float(lines[2]) - float(lines[0]), "mib": max(map(int, lines[3:])) / 1024}
 
 
-def run_jobs(client: Client, key: str, file_count: int, is_deep: bool, generator: random.Random,
-             stack: contextlib.ExitStack) -> Sample:
-    """Read one file; change one and publish; count the files. Each is a job of its own."""
-    path = get_file_path(generator.randrange(0, file_count, TEXT_INTERVAL), is_deep)
-    walk_script = "find files -type f -size -2 | wc -l"
-    read = run_with_cache(client, f"cat {path}", path, stack, key)
+def read_and_publish(client: Client, key: str, paths: Iterator[str],
+                     stack: contextlib.ExitStack) -> Sample:
+    path = next(paths)
+    read = run_script(client, key, f"cat {path}", path, stack)
     change = run_with_cache(client, CHANGE_SCRIPT, "", stack, key)
-    walk = run_with_cache(client, walk_script, str(file_count), stack, key)
-    return {"start_s": read["start_s"], "read_one_s": read["start_s"] + read["command_s"],
-            "read_one_mib": measure_memory_mib(client, key, f"cat {path}", stack),
-            "publish_s": change["end_s"], "walk_s": walk["start_s"] + walk["command_s"],
-            "walk_mib": measure_memory_mib(client, key, walk_script, stack)}
+    return {"read_one_s": read["seconds"], "read_one_mib": read["mib"],
+            "start_s": change["start_s"], "publish_s": change["end_s"]}
 
 
-def prepare_tree(settings: CacheSettings, stack: contextlib.ExitStack, is_deep: bool) -> Systems:
+def prepare_tree(settings: CacheSettings, stack: contextlib.ExitStack, is_deep: bool,
+                 walks: bool = False) -> Systems:
     program = "\n".join([
         "import itertools, os", inspect.getsource(get_file_path), inspect.getsource(create_files),
         f"create_files({settings.file_count}, {is_deep}, {TEXT_INTERVAL})"])
@@ -80,12 +83,16 @@ def prepare_tree(settings: CacheSettings, stack: contextlib.ExitStack, is_deep: 
     for name, client in settings.clients.items():
         stack.callback(client.run_ramvol, "cache", "delete", key)
         run_with_cache(client, shlex.join([sys.executable, "-c", program]), "", stack, key)
-        systems[name] = bind_new_stack(functools.partial(
-            run_jobs, client, key, settings.file_count, is_deep, random.Random(1)))
+        indexes = random.Random(1).choices(range(0, settings.file_count, TEXT_INTERVAL), k=1000)
+        paths = itertools.cycle(get_file_path(index, is_deep) for index in indexes)
+        systems[name] = bind_new_stack(
+            functools.partial(run_script, client, key, WALK_SCRIPT, str(settings.file_count))
+            if walks else functools.partial(read_and_publish, client, key, paths))
     return systems
 
 
 METADATA_CASES: dict[str, Callable[[CacheSettings, contextlib.ExitStack], Systems]] = {
     "cache-wide": functools.partial(prepare_tree, is_deep=False),
     "cache-deep": functools.partial(prepare_tree, is_deep=True),
+    "cache-walk": functools.partial(prepare_tree, is_deep=True, walks=True),
 }
