@@ -103,3 +103,16 @@ def test_kernel_releases_the_job_of_a_blocked_mount(limited_cluster):
         with pytest.raises(OSError):
             os.close(descriptor)
         assert writer.stop() not in (0, -signal.SIGKILL)
+
+
+@pytest.mark.timeout(600)
+def test_output_that_exceeds_the_memory_limit_is_not_staged(limited_cluster):
+    directory = limited_cluster.make_path("output")
+    limited_cluster.run("volume", "delete", "v")
+
+    limited_cluster.run(
+        "run", "--output", f"out:{directory}:size=256MiB", "--", "dd", "if=/dev/zero",
+        f"of={directory}/file", "bs=1M", f"count={FILE_BYTES // MIB}", timeout=500,
+    )
+
+    assert limited_cluster.get_volume_info("out")["used_bytes"] >= FILE_BYTES

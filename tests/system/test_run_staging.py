@@ -15,6 +15,7 @@ import pytest
 from harness import sample_tree
 from harness.files import MIB, assert_errno, requires_staging
 from harness.front_ends import is_mounted, mount_volume
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, list_process_tree, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, wait_until
@@ -231,6 +232,13 @@ def test_enospc_comes_from_the_call_and_not_from_the_import(cluster, directory, 
 
     assert int(result.stdout) >= min_count
     assert cluster.get_volume_info("out")["sealed"]
+
+
+@mark_known_issue("a tmpfs does not show a refused fallocate")
+def test_refused_allocation_after_the_command_prevents_the_publication(cluster, directory):
+    script = 'exec 3> "$0/file"; (sleep 0.2; fallocate --length 1GiB "$0/file"; true) &'
+
+    assert run_job(cluster, directory, "sh", "-c", script, directory, check=False).returncode == 1
 
 
 def test_limit_on_inodes_follows_their_use(cluster, directory):
