@@ -88,7 +88,7 @@ void Prefetcher::release_file(InodeId inode_id) {
   const Inode* inode = file_system_.get_tree().find_inode(inode_id);
   const Extent range{inode_id, 0, inode != nullptr ? inode->attributes.size : 0};
   if (inode != nullptr && cache_.has_complete_chunk(range, inode->version)) {
-    cache_.consume_range(range, [](const FileResult<Bytes>& /*data*/) {});
+    cache_.consume_range(range, /*keeps_chunks=*/false, [](const FileResult<Bytes>& /*data*/) {});
     add_hit_credit(*inode);
     prefetch_neighbours(/*may_evict=*/false);
   }
