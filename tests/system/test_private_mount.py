@@ -102,6 +102,7 @@ def test_stores_that_do_not_fit_fail_the_job(cluster, private):
     os.truncate(path, 16 * MIB)
     with open(path, "r+b") as file:
         with map_without_descriptor(path, 16 * MIB) as memory:
+            assert not any(memory[::mmap.PAGESIZE])  # A later fault on a hole could fail.
             memory[:] = b"s" * len(memory)
         with assert_errno(errno.ENOSPC):
             os.fsync(file.fileno())

@@ -102,11 +102,13 @@ void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int when
 
 }  // namespace
 
-// The close of a new file that cannot be mapped has nothing to save or to report.
+// A write-only file cannot be mapped. So its writes need no page, which saves their split at a
+// partly written one, and the close of a new one has nothing to save or to report.
 fuse_file_info add_open_file(PrivateMount& mount, InodeId inode_id, int open_flags) {
   mount.inodes.add_open_file(inode_id, open_flags);
   fuse_file_info file_info{};
   file_info.keep_cache = 1;
+  file_info.direct_io = (open_flags & O_ACCMODE) == O_WRONLY;
   file_info.noflush = (open_flags & O_ACCMODE) == O_RDONLY ||
                       (open_flags & (O_ACCMODE | O_CREAT)) == (O_WRONLY | O_CREAT);
   return file_info;

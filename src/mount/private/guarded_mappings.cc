@@ -54,11 +54,9 @@ bool is_in_write_buffer(pid_t thread_id, std::uint64_t file_size, std::uint64_t 
 }  // namespace
 
 // A write-back zeroes the last page beyond the kernel's size, which lacks an append in progress.
-// The last mapping can have ended between the copy of that append and its request.
 bool PageCacheGuard::is_mapped_append(const Extent& range) const {
   const PrivateInode& inode = inodes_.get_inode(range.stream_id);
-  if ((!inode.may_have_shared_mapping() && !inode.has_last_page_write_back) ||
-      !may_zero_beyond_size()) {
+  if (!may_zero_beyond_size()) {
     return false;
   }
   const std::uint64_t size = get_file_size(range.stream_id);
@@ -108,6 +106,27 @@ void PageCacheGuard::commit_append(const Caller& caller, const Extent& range, By
         }
         apply_change(
             change, [=, this] { return session_.store_bytes(inode_id, tail.offset, change.data); },
+            [=] { callback(status); });
+      });
+}
+
+// Dropping those pages instead would write a dirty one back over the new bytes.
+void PageCacheGuard::write_cached_file(const Caller& caller, const Extent& range, Bytes data,
+                                       const FileSystem::ChangeCallback& callback) {
+  const InodeId inode_id = range.stream_id;
+  file_system_.write_file(
+      caller, inode_id, range.offset, data,
+      [=, this, change = PendingChange{range, {data.begin(), data.end()}}](
+          const FileResult<FileStatus>& status) {
+        PrivateInode& inode = inodes_.get_inode(inode_id);
+        if (!status ||
+            inode.filled_pages.count_present(get_touched_pages(range.offset, range.length)) == 0) {
+          callback(status);
+          return;
+        }
+        inode.add_filled_bytes(range.offset, range.offset + range.length);
+        apply_change(
+            change, [=, this] { return session_.store_bytes(inode_id, range.offset, change.data); },
             [=] { callback(status); });
       });
 }

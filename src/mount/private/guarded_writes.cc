@@ -1,5 +1,5 @@
-// The kernel copies a write into its pages before it sends FUSE_WRITE. It keeps those bytes if the
-// mount refuses the request, and if a fatal signal withdraws it from the queue.
+// The kernel copies the write of an O_RDWR file into its pages before it sends FUSE_WRITE. It keeps
+// those bytes if the mount refuses the request, and if a fatal signal withdraws it from the queue.
 #include <unistd.h>
 
 #include <algorithm>
@@ -55,20 +55,18 @@ void PageCacheGuard::drop_written_pages(const Extent& range, std::uint64_t first
   });
 }
 
-// The mount knows only that some request is missing, so it repairs every writable file.
+// The mount knows only that some request is missing, so it repairs every file that is open with
+// O_RDWR.
 void PageCacheGuard::check_killed_writes() {
   const std::uint64_t withdrawal_count = session_.get_withdrawal_count();
   if (std::exchange(checked_withdrawal_count_, withdrawal_count) == withdrawal_count) {
     return;
   }
-  const auto& writable_ids = inodes_.get_writable_ids();
-  total_drop_count_ += writable_ids.size();
-  for (const InodeId inode_id : std::vector(writable_ids.begin(), writable_ids.end())) {
+  const auto& inode_ids = inodes_.get_read_write_ids();
+  total_drop_count_ += inode_ids.size();
+  for (const InodeId inode_id : std::vector(inode_ids.begin(), inode_ids.end())) {
     ++killed_write_drop_counts_[inode_id];
-    const auto equal_pages = std::make_shared<PageSet>();
-    inodes_.get_inode(inode_id).may_have_shared_mapping()
-        ? compare_pages(inode_id, /*offset=*/0, equal_pages)
-        : drop_other_pages(inode_id, *equal_pages);
+    compare_pages(inode_id, /*offset=*/0, std::make_shared<PageSet>());
   }
 }
 
@@ -121,7 +119,7 @@ void PageCacheGuard::drop_other_pages(InodeId inode_id, const PageSet& kept_page
       },
       [=, this](int /*error*/) {
         if (--killed_write_drop_counts_.at(inode_id) == 0 &&
-            !inodes_.get_writable_ids().contains(inode_id)) {
+            !inodes_.get_read_write_ids().contains(inode_id)) {
           killed_write_drop_counts_.erase(inode_id);
         }
         if (--total_drop_count_ == 0) {

@@ -53,6 +53,9 @@ class PageCacheGuard {
   // Returns whether a FUSE_READ needs raise_size() first, since a write-back of one of its
   // pages could zero an append.
   [[nodiscard]] bool may_zero_append(InodeId inode_id, pid_t thread_id) const;
+  // Like FileSystem::write_file(), for a write that has bypassed pages which may be cached.
+  void write_cached_file(const Caller& caller, const Extent& range, Bytes data,
+                         const FileSystem::ChangeCallback& callback);
   // Like FileSystem::allocate_range() with AllocateMode::kPunchHole.
   void punch_mapped_file(const Caller& caller, const Extent& range,
                          const FileSystem::ChangeCallback& callback);

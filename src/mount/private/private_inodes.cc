@@ -17,11 +17,10 @@ void PrivateInodes::add_open_file(InodeId inode_id, int open_flags) {
   PrivateInode& inode = inodes_[inode_id];
   ++inode.open_count;
   if ((open_flags & O_ACCMODE) != O_RDONLY && ++inode.writable_count == 1) {
-    writable_ids_.insert(inode_id);
+    ++writable_count_;
   }
-  if ((open_flags & O_ACCMODE) == O_RDWR) {
-    ++inode.read_write_count;
-    ++read_write_count_;
+  if ((open_flags & O_ACCMODE) == O_RDWR && ++inode.read_write_count == 1) {
+    read_write_ids_.insert(inode_id);
   }
 }
 
@@ -29,13 +28,12 @@ void PrivateInodes::remove_open_file(InodeId inode_id, int open_flags) {
   PrivateInode& inode = inodes_.at(inode_id);
   --inode.open_count;
   if ((open_flags & O_ACCMODE) != O_RDONLY && --inode.writable_count == 0) {
-    writable_ids_.erase(inode_id);
+    --writable_count_;
     inode.may_be_extending = false;
     inode.querying_thread_id.reset();
   }
-  if ((open_flags & O_ACCMODE) == O_RDWR) {
-    --inode.read_write_count;
-    --read_write_count_;
+  if ((open_flags & O_ACCMODE) == O_RDWR && --inode.read_write_count == 0) {
+    read_write_ids_.erase(inode_id);
   }
   erase_if_unused(inode_id, inode);
 }

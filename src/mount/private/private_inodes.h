@@ -29,12 +29,18 @@ struct PrivateInode {
     return filled_pages.contains(offset / kPageSize);
   }
 
+  // Includes the pages that another open file can fill while a change of `range` is queued.
+  [[nodiscard]] bool may_cache_pages(const Extent& range) const {
+    return open_count > 1 ||
+           filled_pages.count_present(get_touched_pages(range.offset, range.length)) > 0;
+  }
+
   void record_read(const Extent& range) {
     add_filled_bytes(range.offset, round_up_to_page(range.offset + range.length));
     has_been_read = true;
   }
 
-  void record_write(const Extent& range) {
+  void record_cached_write(const Extent& range) {
     add_filled_bytes(round_up_to_page(range.offset),
                      round_down_to_page(range.offset + range.length));
   }
@@ -99,18 +105,18 @@ class PrivateInodes {
   // result is valid until the next call of any method.
   PrivateInode& get_inode(InodeId inode_id);
   [[nodiscard]] InodeUse get_use(InodeId inode_id) const;
-  [[nodiscard]] const absl::flat_hash_set<InodeId>& get_writable_ids() const {
-    return writable_ids_;
+  [[nodiscard]] bool has_writable_files() const { return writable_count_ > 0; }
+  [[nodiscard]] const absl::flat_hash_set<InodeId>& get_read_write_ids() const {
+    return read_write_ids_;
   }
-  [[nodiscard]] bool has_read_write_files() const { return read_write_count_ > 0; }
 
  private:
   void erase_if_unused(InodeId inode_id, const PrivateInode& inode);
 
   absl::flat_hash_map<InodeId, PrivateInode> inodes_{{kRootInodeId, {.reference_count = 1}}};
   PrivateInode absent_inode_;
-  absl::flat_hash_set<InodeId> writable_ids_;
-  std::size_t read_write_count_ = 0;
+  std::size_t writable_count_ = 0;
+  absl::flat_hash_set<InodeId> read_write_ids_;  // Of the inodes that may have a shared mapping.
 };
 
 }  // namespace ramvol

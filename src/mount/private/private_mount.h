@@ -24,9 +24,7 @@ class PrivateMount final : public WritableMount {
   Result<void> start() override;
   Result<void> stop() override;
   Time poll() override;
-  [[nodiscard]] bool has_writable_files() const override {
-    return !inodes.get_writable_ids().empty();
-  }
+  [[nodiscard]] bool has_writable_files() const override { return inodes.has_writable_files(); }
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   Duration select_attribute_timeout(const FileStatus& status, pid_t thread_id) override;
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
@@ -56,7 +54,9 @@ class PrivateMount final : public WritableMount {
   [[nodiscard]] InodeUse get_inode_use(InodeId inode_id) const override {
     return inodes.get_use(inode_id);
   }
-  [[nodiscard]] bool may_have_dirty_pages() const override { return inodes.has_read_write_files(); }
+  [[nodiscard]] bool may_have_dirty_pages() const override {
+    return !inodes.get_read_write_ids().empty();
+  }
 
   bool observes_path_walks_ = false;  // The kernel then caches no attributes of the root directory.
 };

@@ -1,16 +1,70 @@
-// The FUSE requests that change the data of a file in a private mount. The kernel's page cache has
-// the only copy of it: a write() is copied there and sent at once, and mapped stores arrive later.
+// The FUSE requests that change the data of a file in a private mount. A write-only descriptor
+// sends its bytes straight here. Any other can be mapped, so its writes pass through the kernel's
+// pages, where they meet the mapped stores, which arrive later.
+#include <fcntl.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "mount/common_handlers.h"
+#include "mount/kernel_workarounds/caller_privileges.h"
 #include "mount/private/private_mount.h"
 #include "mount/writable/change_handlers.h"
 
 namespace ramvol::private_mount {
 namespace {
 
-void complete_write(const FuseRequest& request, const Extent& range,
-                    const FileResult<FileStatus>& status) {
+PrivateInode& record_write(const FuseRequest& request, const Extent& range) {
+  PrivateMount& mount = get_mount(request);
+  const bool extends_file = range.offset + range.length > mount.get_file_size(range.stream_id);
+  PrivateInode& inode = mount.record_modification(range.stream_id);
+  if (extends_file) {
+    inode.record_extension(request.get_thread_id());
+  }
+  return inode;
+}
+
+// The kernel does this itself only for a write through its pages.
+void remove_privileges(const FuseRequest& request, InodeId inode_id) {
+  FileSystem& file_system = request.get_file_system();
+  const Inode* inode = file_system.get_tree().find_inode(inode_id);
+  if (inode == nullptr) {
+    return;
+  }
+  const bool has_set_id_bits = (inode->attributes.mode & (S_ISUID | S_ISGID)) != 0;
+  const auto ignore_result = [](const FileResult<FileStatus>& /*status*/) {
+  };  // The write fails too.
+  if (inode->extended_attributes.find_value(kCapabilityAttributeName) != nullptr) {
+    file_system.change_extended_attribute(
+        {}, inode_id, {.name = std::string(kCapabilityAttributeName)}, ignore_result);
+  }
+  if (has_set_id_bits) {
+    const FileResult<AttributeChange> change =
+        apply_set_id_rules(request, inode_id, {}, /*has_kill_flag=*/false);
+    if (change && change->mode) {
+      file_system.change_attributes({}, inode_id, *change, ignore_result);
+      get_mount(request).session->invalidate_attributes(inode_id);
+    }
+  }
+}
+
+void write_directly(const FuseRequest& request, const Extent& range, Bytes data) {
+  PrivateMount& mount = get_mount(request);
+  remove_privileges(request, range.stream_id);
+  const bool may_be_cached = record_write(request, range).may_cache_pages(range);
+  const auto reply = request.make_callback(
+      [length = range.length](FuseRequest request, const FileStatus& /*status*/) {
+        request.reply_written_length(length);
+      });
+  if (may_be_cached) {
+    mount.page_cache_guard->write_cached_file(request.get_caller(), range, data, reply);
+  } else {
+    mount.file_system->write_file(request.get_caller(), range.stream_id, range.offset, data, reply);
+  }
+}
+
+void complete_cached_write(const FuseRequest& request, const Extent& range,
+                           const FileResult<FileStatus>& status) {
   PageCacheGuard& guard = *get_mount(request).page_cache_guard;
   if (guard.needs_repair(range, status)) {
     guard.repair_written_pages(range, status,
@@ -20,18 +74,14 @@ void complete_write(const FuseRequest& request, const Extent& range,
   }
 }
 
-void write_file(const FuseRequest& request, const Extent& range, Bytes data) {
+void write_through_pages(const FuseRequest& request, const Extent& range, Bytes data) {
   PrivateMount& mount = get_mount(request);
   const bool is_mapped_append = mount.page_cache_guard->is_mapped_append(range);
-  PrivateInode& inode = mount.record_modification(range.stream_id);
-  inode.record_write(range);
-  if (range.offset + range.length > mount.get_file_size(range.stream_id)) {
-    inode.record_extension(request.get_thread_id());
-  }
+  PrivateInode& inode = record_write(request, range);
+  inode.record_cached_write(range);
   Caller caller = request.get_caller();
-  caller.has_cached_data = true;
-  caller.is_file_mapped = inode.may_have_shared_mapping();
-  const auto complete = std::bind_front(complete_write, request, range);
+  caller.has_cached_data = caller.is_file_mapped = true;
+  const auto complete = std::bind_front(complete_cached_write, request, range);
   if (is_mapped_append) {
     mount.page_cache_guard->append_to_mapped_file(caller, range, data, complete);
   } else {
@@ -74,6 +124,8 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, std:
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
   const FuseRequest request(handle);
   PrivateMount& mount = get_mount(request);
+  const auto write_file =
+      (file_info->flags & O_ACCMODE) == O_WRONLY ? write_directly : write_through_pages;
   if (file_info->writepage != 0) {
     save_mapped_stores(request, range, to_bytes({data, length}));
   } else if (has_orphan_reads(mount, inode_id)) {
