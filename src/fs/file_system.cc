@@ -74,7 +74,7 @@ FileSystem::FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions optio
     : options_(std::move(options)),
       channel_(std::move(volume), options_.get_time),
       reader_(channel_, options_.reads_index) {
-  if (options_.may_publish) {  // Nobody reads the volume before its seal.
+  if (!options_.may_have_readers()) {
     options_.orphan_grace_period = 0s;
     options_.max_old_orphan_count = 0;
   }

@@ -124,6 +124,32 @@ def test_zeros_can_be_appended_after_a_write_back_of_the_last_page(cluster, priv
     assert read_published_file(cluster, private, "file") == b"Head\0\0\0"
 
 
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_appends_survive_stores_to_their_pages(cluster, private, mode):
+    def mark_last_record():
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[-1] = ord("C")
+
+    path, record = private.path / "log", b"x" * 37
+    path.write_bytes(record)
+    with open(path, mode, buffering=0) as log, repeat_in_processes(mark_last_record, 1):
+        for _ in range(scale_count(2000)):
+            log.write(record)
+    data = path.read_bytes()
+    assert data.count(0) == 0 and data == read_published_file(cluster, private, "log")
+
+
+def test_write_only_descriptor_updates_a_dirty_mapping(cluster, private):
+    path = private.path / "file"
+    path.write_bytes(b"o" * 100)
+    with map_without_descriptor(path, 100) as memory, open(os.open(path, os.O_WRONLY), "w") as file:
+        memory[0] = ord("s")
+        os.pwrite(file.fileno(), b"w" * 50, 50)
+        memory[1] = ord("s")
+        assert bytes(memory) == b"ss" + b"o" * 48 + b"w" * 50
+    assert read_published_file(cluster, private, "file") == b"ss" + b"o" * 48 + b"w" * 50
+
+
 def test_hole_survives_a_write_back_of_its_page(cluster, private):
     """The write-back is queued behind the fallocate, and precedes the kernel's own zeroing."""
     path, old_data = private.path / "file", b"o" * mmap.PAGESIZE

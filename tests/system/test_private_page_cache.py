@@ -42,7 +42,6 @@ from test_file_posix import (  # noqa: F401
 from test_file_store_order import (  # noqa: F401
     test_append_survives_a_write_back_before_the_mount_reads_it,
     test_append_survives_a_write_back_between_its_requests,
-    test_appends_survive_stores_to_earlier_records,
 )
 from test_file_writer_cache import (  # noqa: F401
     test_every_byte_below_the_size_is_readable_beside_an_append,

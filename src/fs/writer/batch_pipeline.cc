@@ -11,23 +11,24 @@ namespace {
 constexpr std::uint64_t kMaxBatchesInFlight = 8;
 // Beyond this, a further extent costs less than moving the buffer.
 constexpr std::size_t kMaxMergedBytes = 64 * kKiB;
-constexpr std::size_t kMaxRemovedBytes = 2 * kMaxBatchBytes;
+constexpr std::size_t kMaxRemovedCount = 16384;
 constexpr std::size_t kBytesPerOperation = 256;
 
 }  // namespace
 
 BatchPipeline::BatchPipeline(VolumeChannel& channel, ContentsCache& cache, ReaderBarrier& barrier,
-                             std::uint64_t log_index)
+                             std::uint64_t log_index, std::size_t max_held_bytes)
     : channel_(channel),
       cache_(cache),
       barrier_(barrier),
+      max_held_bytes_(max_held_bytes),
       log_index_(log_index),
       acknowledged_sequence_(log_index),
       sent_sequence_(log_index),
       awaited_sequence_(log_index) {}
 
 std::size_t BatchPipeline::Batch::get_charged_bytes() const {
-  return payload_bytes + removed_bytes + operations.size() * kBytesPerOperation;
+  return payload_bytes + (operations.size() + removed_count) * kBytesPerOperation;
 }
 
 // Order matters only among operations that overlap, so a write can join the last one that it
@@ -57,15 +58,17 @@ const StreamBuffer* BatchPipeline::Batch::merge_write(const StreamOperation& ope
   return &buffer;
 }
 
-void BatchPipeline::Batch::remove_discarded_operations(const Extent& extent) {
+void BatchPipeline::Batch::remove_discarded_operations(const Extent& extent, bool keeps_discards) {
   std::erase_if(operations, [&](const Operation& other) {
     if (other.stream_id != extent.stream_id || other.buffer->extent.offset < extent.offset ||
-        other.buffer->get_end() > extent.offset + extent.length) {
+        other.buffer->get_end() > extent.offset + extent.length ||
+        (keeps_discards && other.buffer->data.empty())) {
       return false;
     }
     mark_rare_branch("fs.discarded_before_send");
     payload_bytes -= other.buffer->data.size();
-    removed_bytes += other.buffer->data.size() + kBytesPerOperation;
+    ++removed_count;
+    other.buffer->data = std::vector<std::byte>();  // The discard replaces it in the cache.
     return true;
   });
 }
@@ -75,7 +78,10 @@ void BatchPipeline::add_operation(Batch& batch, const StreamOperation& operation
   const bool is_file_data = extent.stream_id >= kFirstInodeId;
   const StreamBuffer* buffer = nullptr;
   if (data.empty()) {
-    batch.remove_discarded_operations(extent);
+    batch.remove_discarded_operations(extent, /*keeps_discards=*/false);
+    if (max_held_bytes_ > 0) {
+      remove_held_data(extent);
+    }
   } else {
     buffer = batch.merge_write(operation);
   }
@@ -84,6 +90,8 @@ void BatchPipeline::add_operation(Batch& batch, const StreamOperation& operation
     buffer = new_buffer.get();
     if (is_file_data) {
       cache_.add_buffer(new_buffer, get_last_sequence());
+      batch.min_inode_id = std::min(batch.min_inode_id, extent.stream_id);
+      batch.max_inode_id = std::max(batch.max_inode_id, extent.stream_id);
     }
     batch.operations.push_back({extent.stream_id, std::move(new_buffer)});
     batch.payload_bytes += data.size();
@@ -91,6 +99,32 @@ void BatchPipeline::add_operation(Batch& batch, const StreamOperation& operation
   if (is_file_data) {
     cache_.map_range(extent, *buffer);
   }
+}
+
+// An earlier discard stays, since the batches after it can need its space. The caller accounts for
+// the last batch.
+void BatchPipeline::remove_held_data(const Extent& extent) {
+  for (std::size_t index = sent_sequence_ - acknowledged_sequence_; index + 1 < batches_.size();
+       ++index) {
+    if (Batch& batch = *batches_[index];
+        batch.min_inode_id <= extent.stream_id && extent.stream_id <= batch.max_inode_id) {
+      unacknowledged_bytes_ -= batch.get_charged_bytes();
+      batch.remove_discarded_operations(extent, /*keeps_discards=*/true);
+      unacknowledged_bytes_ += batch.get_charged_bytes();
+    }
+  }
+}
+
+void BatchPipeline::send_excess_batches() {
+  std::uint64_t sequence = get_last_sequence();
+  for (std::size_t held_bytes = 0; sequence > awaited_sequence_; --sequence) {
+    held_bytes += batches_[sequence - acknowledged_sequence_ - 1]->get_charged_bytes();
+    if (held_bytes >= max_held_bytes_) {
+      break;
+    }
+  }
+  awaited_sequence_ = sequence;
+  send_batches();
 }
 
 bool BatchPipeline::can_join_last_batch(std::span<const StreamOperation> operations,
@@ -104,13 +138,13 @@ bool BatchPipeline::can_join_last_batch(std::span<const StreamOperation> operati
   for (const StreamOperation& operation : operations) {
     payload_bytes += operation.data.size();
   }
-  return payload_bytes <= kMaxBatchBytes && batch.removed_bytes <= kMaxRemovedBytes &&
+  return payload_bytes <= kMaxBatchBytes && batch.removed_count <= kMaxRemovedCount &&
          batch.operations.size() + operations.size() <= kMaxBatchExtents;
 }
 
 void BatchPipeline::add_change(std::span<const StreamOperation> operations, bool follows_reads) {
   if (!can_join_last_batch(operations, follows_reads)) {
-    send_all_batches();
+    send_excess_batches();
     batches_.push_back(std::make_shared<Batch>());
   }
   Batch& batch = *batches_.back();

@@ -23,8 +23,12 @@ class BatchPipeline {
  public:
   // Batches are numbered consecutively after `log_index`, at which the volume was read. `cache`
   // gets the changes of all file data.
+  //
+  // `max_held_bytes` is 0 unless only the last state of the volume counts. Full batches of that
+  // size then stay unsent, and a discard removes file data from every unsent batch, so the volume
+  // no longer holds a prefix.
   BatchPipeline(VolumeChannel& channel, ContentsCache& cache, ReaderBarrier& barrier,
-                std::uint64_t log_index);
+                std::uint64_t log_index, std::size_t max_held_bytes);
 
   // Copies `operations` into one batch, which is sent once it is full or awaited. With
   // `follows_reads`, that batch is not sent before the reads that have begun so far have ended.
@@ -64,17 +68,23 @@ class BatchPipeline {
 
     // Returns the buffer that now holds `operation`, or null if it needs one of its own.
     const StreamBuffer* merge_write(const StreamOperation& operation);
-    void remove_discarded_operations(const Extent& extent);
+    void remove_discarded_operations(const Extent& extent, bool keeps_discards);
     // Returns an estimate of its memory.
     [[nodiscard]] std::size_t get_charged_bytes() const;
 
     std::vector<Operation> operations;
     std::size_t payload_bytes = 0;
-    std::size_t removed_bytes = 0;  // The cache holds these until the acknowledgement.
+    std::size_t removed_count =
+        0;  // The cache holds their empty buffers until the acknowledgement.
+    // The bounds of the streams with file data.
+    InodeId min_inode_id = UINT64_MAX;
+    InodeId max_inode_id = 0;
     std::uint64_t last_preceding_read_id = 0;
   };
 
   void add_operation(Batch& batch, const StreamOperation& operation);
+  void remove_held_data(const Extent& extent);
+  void send_excess_batches();
   [[nodiscard]] bool can_send_next_batch() const;
   void send_batches();
   void handle_write_result(const Result<WriteResult>& result);
@@ -83,6 +93,7 @@ class BatchPipeline {
   VolumeChannel& channel_;
   ContentsCache& cache_;
   ReaderBarrier& barrier_;
+  const std::size_t max_held_bytes_;
   std::deque<std::shared_ptr<Batch>> batches_;  // Not acknowledged.
   absl::btree_multimap<std::uint64_t, Callback<void>> callbacks_by_sequence_;
   absl::btree_set<std::uint64_t> active_read_ids_;

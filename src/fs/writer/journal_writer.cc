@@ -16,6 +16,10 @@ constexpr Duration kOrphanDeletionInterval = 250ms;
 constexpr std::size_t kMaxOrphansPerCall = 250;
 // With the delay of a wake-up, a deferred change is sent within 20 ms.
 constexpr Duration kMaxDeferral = 16ms;
+// A private volume sends a change once it is this old, or this many bytes have followed it. That
+// outlasts many temporary files, and adds 80 ms to the last flush on a link of 50 MB/s.
+constexpr Duration kMaxPrivateDeferral = 1s;
+constexpr std::size_t kMaxPrivateHeldBytes = 4 * kMiB;
 // Outside WriterMode::kAsync, each close waits behind the changes of other files.
 constexpr std::size_t kMaxWriteBackBytes = 12 * kMiB;
 
@@ -50,7 +54,8 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       options_(options),
       state_(std::move(state)),
       contents_cache_(options.cache_bytes),
-      pipeline_(channel, contents_cache_, barrier_, state_.log_index),
+      pipeline_(channel, contents_cache_, barrier_, state_.log_index,
+                options.is_private ? kMaxPrivateHeldBytes : 0),
       data_reader_(channel, pipeline_, contents_cache_),
       checkpointer_(channel, state_, pipeline_, options, [this] { update_usage_record(); }),
       orphans_(state_.tree, options, orphan_readers_, channel.get_volume().estimate_volume_time()) {
@@ -273,7 +278,9 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   add_to_pipeline(transaction, frames);
   if (pipeline_.get_last_sequence() != last_sequence_) {
     last_sequence_ = pipeline_.get_last_sequence();
-    first_batched_inode_id_ = get_tree().get_next_inode_id();
+    if (!options_.is_private || first_unseen_inode_id_ == 0) {
+      first_unseen_inode_id_ = get_tree().get_next_inode_id();
+    }
   }
   const Bytes records = frames.subspan(sizeof(FrameHeader));
   RAMVOL_CHECK(state_.tree.apply_records(
@@ -283,7 +290,7 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   cache_hole(transaction, old_size);
   checkpointer_.finish_change(records, max_added_bytes);
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
-    orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_batched_inode_id_);
+    orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_unseen_inode_id_);
   }
   update_usage_record();
 }
@@ -293,7 +300,7 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
 void JournalWriter::add_directory_barriers(const Transaction& transaction) {
   displaced_directory_id_ = 0;
   for (const InodeId inode_id : unlinked_ids_) {
-    if (get_tree().get_inode(inode_id).directory && inode_id < first_batched_inode_id_) {
+    if (get_tree().get_inode(inode_id).directory && inode_id < first_unseen_inode_id_) {
       barrier_.add_change(last_sequence_, inode_id, /*is_visible_to_leader=*/false,
                           transaction.is_deferred);
       if (inode_id != transaction.inode_id) {
@@ -486,8 +493,11 @@ void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
 
 void JournalWriter::defer_changes(Callback<void> callback) {
   deferred_sequence_ = pipeline_.get_last_sequence();
-  if (send_time_ == kNever) {
-    send_time_ = channel_.get_time() + kMaxDeferral;
+  if (deferral_end_time_ == kNever) {
+    const Time now = channel_.get_time();
+    deferral_end_time_ = now + kMaxDeferral;
+    send_time_ =
+        std::min(send_time_, now + (options_.is_private ? kMaxPrivateDeferral : kMaxDeferral));
   }
   const std::size_t max_bytes =
       options_.mode == WriterMode::kAsync ? options_.async_buffer_bytes : kMaxWriteBackBytes;
@@ -496,16 +506,20 @@ void JournalWriter::defer_changes(Callback<void> callback) {
 
 Time JournalWriter::poll() {
   const Time check_time = orphan_readers_.poll();
-  if (send_time_ != kNever && channel_.get_time() >= send_time_) {
-    send_time_ = kNever;
+  if (const Time now = send_time_ == kNever ? Time() : channel_.get_time();
+      now >= std::min(send_time_, deferral_end_time_)) {
+    deferral_end_time_ = kNever;
     delete_private_orphans();
-    pipeline_.send_all_batches();
+    if (now >= send_time_) {
+      send_time_ = kNever;
+      pipeline_.send_all_batches();
+    }
   }
   const Time barrier_time = barrier_.poll();
   const Time deletion_time = delete_excess_orphans();
   return !failure_ && checkpointer_.poll()
              ? channel_.get_time()
-             : std::min({send_time_, check_time, barrier_time, deletion_time});
+             : std::min({deferral_end_time_, send_time_, check_time, barrier_time, deletion_time});
 }
 
 void JournalWriter::confirm_tree(Callback<void> callback) {

@@ -118,11 +118,12 @@ class JournalWriter {
   BatchPipeline pipeline_;
   DataReader data_reader_;
   Checkpointer checkpointer_;
-  OrphanReaders orphan_readers_{channel_, pipeline_, state_.tree, !options_.may_publish};
+  OrphanReaders orphan_readers_{channel_, pipeline_, state_.tree, options_.may_have_readers()};
   OrphanQueue orphans_;
-  // The batch of the last transaction, and the first inode that it can have created.
-  std::uint64_t last_sequence_ = 0;
-  InodeId first_batched_inode_id_ = 0;
+  std::uint64_t last_sequence_ = 0;  // The batch of the last transaction.
+  // No reader can have seen this inode or a later one: it is from that batch, or from any batch of
+  // a private volume's writer.
+  InodeId first_unseen_inode_id_ = 0;
   // The last frames of that batch, if each only updates one inode.
   absl::btree_map<InodeId, std::uint64_t> update_offsets_;
   std::uint64_t update_epoch_ = 0;
@@ -133,6 +134,7 @@ class JournalWriter {
   bool has_changes_ = false;
   bool awaits_whole_tree_ = false;       // The cause of the last EAGAIN.
   std::uint64_t deferred_sequence_ = 0;  // The last batch with a deferred change.
+  Time deferral_end_time_ = kNever;      // When to delete the orphans of the deferred changes.
   Time send_time_ = kNever;              // Of the deferred changes.
 };
 

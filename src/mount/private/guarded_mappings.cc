@@ -141,6 +141,7 @@ void PageCacheGuard::punch_mapped_file(const Caller& caller, const Extent& range
     const Extent inner_pages = intersect_range(hole, round_up_to_page(hole.offset),
                                                round_down_to_page(hole.offset + hole.length));
     const Extent tail = intersect_range(hole, inner_pages.offset + inner_pages.length, status.size);
+    inodes_.get_inode(range.stream_id).add_filled_bytes(tail.offset, tail.offset + tail.length);
     apply_change(
         {hole},
         [=, this] {

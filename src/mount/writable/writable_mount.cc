@@ -21,12 +21,17 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
           },
       .root_uid = options.root_uid,
       .root_gid = options.root_gid,
+      .is_private = options.is_private,
       .may_publish = options.may_publish,
   };
+  if (options.is_private) {  // With the caches and the metadata of 50,000 files, under 256 MiB.
+    file_system_options.async_buffer_bytes = 64 * kMiB;
+  }
   const std::optional<std::size_t> cache_bytes = MemoryReserve::select_cache_bytes();
   if (cache_bytes) {
     file_system_options.cache_bytes = *cache_bytes / 2;  // The prefetcher has the other half.
-    file_system_options.async_buffer_bytes = 4 * *cache_bytes;
+    file_system_options.async_buffer_bytes =
+        std::min(file_system_options.async_buffer_bytes, 4 * *cache_bytes);
   }
   file_system = std::make_unique<FileSystem>(context.volume, std::move(file_system_options));
   if (cache_bytes) {
