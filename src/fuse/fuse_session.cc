@@ -58,6 +58,21 @@ void close_without_unmount(int descriptor) {
   }
 }
 
+// The kernel pins the page of each part, which takes longer than copying a short message.
+ssize_t write_message(int descriptor, std::span<const iovec> parts) {
+  constexpr std::size_t kMaxCopiedBytes = 512;
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->len > kMaxCopiedBytes) {
+    return writev(descriptor, parts.data(), static_cast<int>(parts.size()));
+  }
+  alignas(kMaxCopiedBytes) std::array<std::byte, kMaxCopiedBytes> message;
+  std::byte* end = message.data();
+  for (const auto& [base, length] : parts) {
+    end = std::copy_n(static_cast<const std::byte*>(base), length, end);
+  }
+  const iovec whole_message{message.data(), static_cast<std::size_t>(end - message.data())};
+  return writev(descriptor, &whole_message, 1);
+}
+
 int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const iovec& data) {
   fuse_notify_store_out body{
       .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.iov_len)};
@@ -320,7 +335,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.reply_observer_) {
     self.reply_observer_();
   }
-  return writev(descriptor, parts, part_count);
+  return write_message(descriptor, {parts, static_cast<std::size_t>(part_count)});
 }
 
 }  // namespace ramvol
