@@ -14,39 +14,49 @@ namespace {
 constexpr Duration kAppendTimeout = 12s;
 constexpr Duration kAppendPollInterval = 200us;
 
+// Returns the part of `range` that is beyond `file_size`, in the page of that size.
+Extent get_appended_tail(const Extent& range, std::uint64_t file_size) {
+  const std::uint64_t page_bytes = getpagesize();
+  const std::uint64_t offset = std::max(range.offset, file_size);
+  const std::uint64_t end =
+      std::min(range.offset + range.length, divide_rounding_up(file_size, page_bytes) * page_bytes);
+  return {range.stream_id, offset, std::max(offset, end) - offset};
+}
+
 }  // namespace
+
+std::uint64_t AppendGuard::get_file_size(InodeId inode_id) const {
+  return file_system_.get_known_status(inode_id).value_or(FileStatus()).size;
+}
+
+// The last mapping can have ended between the copy and this request.
+bool AppendGuard::record_write(const Extent& range, bool is_direct) {
+  const Extent tail = get_appended_tail(range, get_file_size(range.stream_id));
+  if (tail.length == 0) {
+    return false;
+  }
+  KernelInode& inode = kernel_inodes_.get_inode(range.stream_id);
+  inode.appended_tail_end = tail.offset + tail.length;
+  return is_direct || inode.is_mapped() || inode.has_last_page_write_back;
+}
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
 //
 // A direct write locks no page, but drops its pages before it raises the size. That would wait for
 // a read which schedule_read() is withholding, so its bytes are always stored, which raises the
 // size.
-void AppendGuard::write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset,
-                             Bytes data, bool is_direct,
+void AppendGuard::write_file(const Caller& caller, const Extent& range, Bytes data, bool is_direct,
                              const FileSystem::ChangeCallback& callback) {
-  const std::uint64_t page_bytes = getpagesize();
-  const FileResult<FileStatus> status = file_system_.get_known_status(inode_id);
-  const std::uint64_t size = status ? status->size : 0;
-  const std::uint64_t tail_offset = std::max(offset, size);
-  const std::uint64_t tail_end =
-      std::min(offset + data.size(), divide_rounding_up(size, page_bytes) * page_bytes);
-  if (tail_offset < tail_end) {
-    kernel_inodes_.get_inode(inode_id).appended_tail_end = tail_end;
-  }
-  // The last mapping can have ended between the copy and this request.
-  const bool was_mapped =
-      caller.is_file_mapped || kernel_inodes_.get_inode(inode_id).has_last_page_write_back;
-  if ((!was_mapped && !is_direct) || tail_offset >= tail_end) {
-    file_system_.write_file(caller, inode_id, offset, data, callback);
-    return;
-  }
+  const InodeId inode_id = range.stream_id;
+  const std::uint64_t size = get_file_size(inode_id);
+  const Extent tail = get_appended_tail(range, size);
   Append& append = appends_[inode_id] = {.caller = caller,
                                          .is_direct = is_direct,
-                                         .offset = offset,
+                                         .offset = range.offset,
                                          .data = {data.begin(), data.end()},
                                          .callback = callback,
-                                         .tail_offset = tail_offset};
-  append.tail = Bytes(append.data).subspan(tail_offset - offset, tail_end - tail_offset);
+                                         .tail_offset = tail.offset};
+  append.tail = Bytes(append.data).subspan(tail.offset - range.offset, tail.length);
   session_.retrieve_bytes({inode_id, size - 1, 1}, [=, this](Bytes last_byte) {
     commit_append(inode_id, is_direct || !last_byte.empty());
   });

@@ -36,10 +36,12 @@ class AppendGuard {
         probes_(probes),
         thread_(std::move(thread)) {}
 
-  // Like FileSystem::write_file(), for a write(). Fails with EINTR and appends nothing if the
-  // kernel may have zeroed a part of `data`.
-  void write_file(const Caller& caller, InodeId inode_id, std::uint64_t offset, Bytes data,
-                  bool is_direct, const FileSystem::ChangeCallback& callback);
+  // Call it for each FUSE_WRITE of a write(). Returns whether that needs the next method.
+  bool record_write(const Extent& range, bool is_direct);
+  // Like FileSystem::write_file(). Fails with EINTR and appends nothing if the kernel may have
+  // zeroed a part of `data`.
+  void write_file(const Caller& caller, const Extent& range, Bytes data, bool is_direct,
+                  const FileSystem::ChangeCallback& callback);
   // Returns `data` of a write-back, or a copy with the append that is valid until the next call.
   Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
   // Calls `handler` once the kernel would not zero any append in the pages of a FUSE_READ.
@@ -64,6 +66,7 @@ class AppendGuard {
     std::optional<FileStatus> status;  // Once it is accepted.
   };
 
+  [[nodiscard]] std::uint64_t get_file_size(InodeId inode_id) const;
   void await_kernel_size(InodeId inode_id, Time deadline, const std::function<void()>& handler);
   void commit_append(InodeId inode_id, bool is_page_unlocked);
   void complete_append(InodeId inode_id, const FileResult<FileStatus>& result);

@@ -36,9 +36,9 @@ WriterMount::~WriterMount() {
 Result<void> WriterMount::start() {
   fuse_lowlevel_ops operations = make_writable_operations();
   add_entry_handlers(operations);
-  add_extended_attribute_handlers(operations);
+  add_attribute_handlers(operations);
   add_file_handlers(operations);
-  add_write_handlers(operations);
+  add_guarded_write_handlers(operations);
   add_probe_handlers(operations, *this);
   const bool defers_changes = options.mode >= WriterMode::kWriteBack;
   RAMVOL_RETURN_IF_ERROR(mount_directory(

@@ -101,9 +101,9 @@ void reply_open_file(const FuseRequest& request, int open_flags);
 
 // Each sets the handlers that one source file defines. The last wraps some of the others.
 void add_entry_handlers(fuse_lowlevel_ops& operations);
-void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
-void add_write_handlers(fuse_lowlevel_ops& operations);
+void add_guarded_write_handlers(fuse_lowlevel_ops& operations);
 void add_probe_handlers(fuse_lowlevel_ops& operations, WriterMount& mount);
 
 }  // namespace ramvol
