@@ -40,7 +40,9 @@ class AffinityPolicy {
     return --countdown_ <= 0;
   }
 
-  void record_sample(const Sample& sample) {
+  // Returns whether the caller has left the pinned CPU, and get_cpu() follows it again.
+  bool record_sample(const Sample& sample) {
+    bool has_departed = false;
     const Duration request_time = (sample.cpu_time - cpu_time_) / request_count_;
     cpu_time_ = sample.cpu_time;
     request_count_ = 0;
@@ -55,8 +57,10 @@ class AffinityPolicy {
       score_ = kInitialScore;
     } else if (is_caller_sampled_) {
       lower_score(kMissPenalty);
+      has_departed = cpu_.has_value();
     }
     is_caller_sampled_ = true;
+    return has_departed;
   }
 
   // Returns nothing if the scheduler chooses.

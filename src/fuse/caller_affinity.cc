@@ -9,6 +9,7 @@
 #include <array>
 #include <filesystem>
 
+#include "fuse/idle_priority.h"
 #include "net/spin_policy.h"
 #include "os/mount_users.h"
 #include "os/process_stat.h"
@@ -69,19 +70,35 @@ CallerAffinity::CallerAffinity(EventLoop& loop)
 
 void CallerAffinity::record_request(const fuse_in_header& header) {
   const auto thread_id = static_cast<pid_t>(header.pid);
-  awaited_request_id_ = is_awaited(header) ? header.unique : awaited_request_id_;
+  if (is_awaited(header)) {
+    awaited_request_id_ = header.unique;
+    has_caller_departed_ = false;
+  }
   if (is_enabled_ && std::ranges::count(companion_ids_, thread_id) == 0 &&
       policy_.record_request(thread_id, thread_id != 0 && is_sent_outside_exec(header))) {
-    policy_.record_sample({.caller_cpu = read_caller_cpu(thread_id),
-                           .cpu_time = read_thread_cpu_time() - loop_.get_polling_time()});
+    has_caller_departed_ =
+        policy_.record_sample({.caller_cpu = read_caller_cpu(thread_id),
+                               .cpu_time = read_thread_cpu_time() - loop_.get_polling_time()});
   }
 }
 
-void CallerAffinity::record_reply(std::uint64_t request_id) {
-  if (request_id == awaited_request_id_) {
-    awaited_request_id_ = 0;
-    update_polling_mode();
+// A caller that has left the run queue is woken on an idle CPU, so never beside this thread. But a
+// CPU counts as idle while its only thread has SCHED_IDLE. The caller then runs while this thread
+// waits, and so stays in the run queue from then on. A departure shows that a CPU is idle; without
+// one, SCHED_IDLE would make this thread wait for the time slice of another.
+ssize_t CallerAffinity::send_reply(std::uint64_t request_id,
+                                   absl::FunctionRef<ssize_t()> write_reply) {
+  if (request_id != awaited_request_id_) {
+    return write_reply();
   }
+  awaited_request_id_ = 0;
+  update_polling_mode();
+  if (!std::exchange(has_caller_departed_, false) || !can_restore_thread_priority()) {
+    return write_reply();
+  }
+  update_affinity();
+  const IdlePriority priority;
+  return write_reply();
 }
 
 void CallerAffinity::update_affinity() {

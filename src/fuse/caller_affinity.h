@@ -3,6 +3,7 @@
 // (journal/design/scheduling.md). Only for the thread of the loop.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <linux/fuse.h>
 
 #include <vector>
@@ -19,8 +20,8 @@ class CallerAffinity {
 
   // Call it for each request, before the reply. The request's body must follow `header`.
   void record_request(const fuse_in_header& header);
-  // Call it for each reply, with the field `unique` of its request.
-  void record_reply(std::uint64_t request_id);
+  // Calls `write_reply` and returns its result. `request_id` is the field `unique` of the reply.
+  ssize_t send_reply(std::uint64_t request_id, absl::FunctionRef<ssize_t()> write_reply);
   // Call it after the request's handler. A reply from a CPU at which this thread has just arrived
   // would send the caller to another one.
   void update_affinity();
@@ -40,6 +41,7 @@ class CallerAffinity {
   AffinityPolicy policy_;
   std::optional<int> pinned_cpu_;
   std::uint64_t awaited_request_id_ = 0;  // The last one that blocks its sender, until its reply.
+  bool has_caller_departed_ = false;      // The sender of that request has left the pinned CPU.
   std::vector<pid_t> companion_ids_;
   pid_t stat_thread_id_ = 0;
   FileDescriptor stat_file_;  // Of stat_thread_id_.

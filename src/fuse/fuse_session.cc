@@ -323,7 +323,6 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
                 sizeof(seconds));
   }
   const std::uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
-  self.affinity_.record_reply(request_id);
   self.interrupted_requests_.record_reply(request_id);
   if (self.filter_ != nullptr) {
     self.filter_->record_reply(request_id);
@@ -335,7 +334,9 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.reply_observer_) {
     self.reply_observer_();
   }
-  return write_message(descriptor, {parts, static_cast<std::size_t>(part_count)});
+  return self.affinity_.send_reply(request_id, [=] {
+    return write_message(descriptor, {parts, static_cast<std::size_t>(part_count)});
+  });
 }
 
 }  // namespace ramvol

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.files import requires_root
 from harness.front_ends import mount_volume
 from harness.processes import list_children
 from harness.programs import run_command
@@ -26,6 +27,10 @@ def get_expected_nice():
     """Return MIN_NICE if this process has the privilege for it."""
     nice = int(run_command("nice", "-n", "-40", "nice").stdout)
     return MIN_NICE if nice == MIN_NICE and os.nice(0) <= 0 else os.nice(0)
+
+
+def has_normal_policy(mount):
+    return os.sched_getscheduler(mount.process.pid) & ~os.SCHED_RESET_ON_FORK == os.SCHED_OTHER
 
 
 @pytest.fixture
@@ -51,7 +56,7 @@ def test_command_keeps_its_priority_and_cpus(cluster, tmp_path):
     assert result.stdout == expected
 
 
-def test_mount_follows_caller_between_cpus(mount):
+def move_caller_between_cpus(mount):
     cpus = sorted(os.sched_getaffinity(0))
     indexes = itertools.count()
 
@@ -65,7 +70,26 @@ def test_mount_follows_caller_between_cpus(mount):
         wait_until(lambda: is_followed(cpu), f"the mount was pinned to cpu={cpu}", interval=0)
 
     with ThreadPoolExecutor(1) as executor:
-        list(executor.map(call_from_cpu, (cpus[0], cpus[-1])))
+        list(executor.map(call_from_cpu, (cpus[0], cpus[-1]) * 10))
+
+
+def test_mount_follows_caller_between_cpus(mount):
+    move_caller_between_cpus(mount)
+    wait_until(lambda: has_normal_policy(mount), "the mount had left SCHED_IDLE")
+    assert mount.process.nice() == get_expected_nice()
+
+
+@requires_root
+def test_mount_without_the_privilege_keeps_its_policy(cluster):
+    """It inherits the highest nice value, but could not return to it from SCHED_IDLE."""
+    cluster.create_volume("files")
+    view = cluster.use_config(cluster.config_path)
+    view.command_prefix = [
+        "nice", "-n", "-40", "prlimit", "--nice=0", "setpriv", "--bounding-set=-sys_nice"
+    ]
+    with mount_volume(view, "files", "--write-back") as mount:
+        move_caller_between_cpus(mount)
+        assert has_normal_policy(mount)
 
 
 def test_execve_that_flushes_files_does_not_block_mount(mount):

@@ -27,7 +27,7 @@ class AffinityPolicyTest : public testing::Test {
       if (policy.record_request(request.thread_id, request.can_sample)) {
         EXPECT_TRUE(request.can_sample);
         ++sample_count;
-        policy.record_sample({request.cpu, cpu_time});
+        departure_count += policy.record_sample({request.cpu, cpu_time}) ? 1 : 0;
       }
       cpu_time += request.cpu_time;
     }
@@ -42,6 +42,7 @@ class AffinityPolicyTest : public testing::Test {
   AffinityPolicy policy;
   Duration cpu_time{};
   int sample_count = 0;
+  int departure_count = 0;
 };
 
 TEST_F(AffinityPolicyTest, FollowsSuccessiveCallersWithFewSamples) {
@@ -49,6 +50,14 @@ TEST_F(AffinityPolicyTest, FollowsSuccessiveCallersWithFewSamples) {
   EXPECT_GT(send_requests(make_request), 0.99);
   EXPECT_EQ(policy.get_cpu(), make_request(kRequestCount - 1).cpu);
   EXPECT_LT(sample_count, kRequestCount / 20);
+}
+
+TEST_F(AffinityPolicyTest, ReportsADepartureOnlyForTheSameCaller) {
+  pin_to_cpu(0);
+  send_requests([](int /*index*/) { return Request{.thread_id = 2, .cpu = 1}; });
+  EXPECT_EQ(departure_count, 0);
+  send_requests([](int /*index*/) { return Request{.thread_id = 2, .cpu = 2}; });
+  EXPECT_EQ(departure_count, 1);
 }
 
 TEST_F(AffinityPolicyTest, UnpinsForConcurrentCallers) {
