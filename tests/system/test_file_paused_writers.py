@@ -17,7 +17,12 @@ from harness.guest import requires_guest
 from harness.processes import kill_processes, pause_processes
 from harness.starvation import starve_processes
 from harness.waiting import wait_until
+from test_file_writer_limits import (
+    PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, call_ptrace, run_until_fuse_reply
+)
 
+PTRACE_SINGLESTEP = 9
+MAX_STEP_COUNT = 6000  # More than the instructions from one reply to the next.
 # The indexes of the bytes that a test shares with its callers.
 HAS_OLD_ANSWERS, HAS_SUCCESSOR = range(2)
 
@@ -103,6 +108,31 @@ def freeze_processes(processes):
         (cgroup / "cgroup.freeze").write_text("0")
 
 
+@contextlib.contextmanager
+def stop_inside_request(process):
+    """A signal nearly always finds the mount in a system call, so this steps through its code."""
+    call_ptrace(PTRACE_SEIZE, process.pid)
+    try:
+        call_ptrace(PTRACE_INTERRUPT, process.pid)
+        os.waitpid(process.pid, 0)
+        run_until_fuse_reply(process.pid)
+        for _ in range(random.choice([0, random.randrange(MAX_STEP_COUNT)])):
+            call_ptrace(PTRACE_SINGLESTEP, process.pid)
+            os.waitpid(process.pid, 0)
+        process.suspend()  # For the other threads.
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH, process.pid)
+        process.resume()
+
+
+def pause_writer(writer, fault):
+    if fault == "freeze":
+        return freeze_processes([*writer.mount.get_processes(), writer.caller])
+    process = writer.mount.process
+    return stop_inside_request(process) if fault == "step" else pause_processes([process])
+
+
 class BusyWriter:
     """A mount of a new volume, and a process that repeats the queries on it."""
 
@@ -132,6 +162,7 @@ class BusyWriter:
 @pytest.mark.long_fault
 @pytest.mark.parametrize("fault", [
     "stop",
+    pytest.param("step", marks=requires_root),
     pytest.param("starve", marks=requires_root),
     pytest.param("freeze", marks=requires_guest),
 ])
@@ -145,10 +176,7 @@ def test_writer_that_is_paused_at_a_random_instruction_gives_no_old_answer(clust
         with contextlib.ExitStack() as pauses:
             for writer in writers:
                 time.sleep(random.uniform(0, 0.1))
-                pauses.enter_context(
-                    freeze_processes([*writer.mount.get_processes(), writer.caller])
-                    if fault == "freeze" else pause_processes([writer.mount.process])
-                )
+                pauses.enter_context(pause_writer(writer, fault))
             for writer in writers:
                 writer.take_over()
             time.sleep(0.5)  # The kernel would answer the queries meanwhile, if it could.
