@@ -113,6 +113,13 @@ class Runtime {
   // the control plane. A handshake that waits for its peer is no backlog by itself.
   virtual bool has_handshake_backlog() { return false; }
 
+  // Whether the control plane's connections had more input than their last time slice could read.
+  virtual bool has_unread_control_input() { return false; }
+
+  // While `interval` is not zero, the connections of the control plane are read at most once in
+  // that time, and the loop never spins. That trades their latency for fewer and larger batches.
+  virtual void set_control_input_interval(Duration /*interval*/) {}
+
   // Replaces the keys of later handshakes. If that changes the secret with which this process
   // connects, its outbound connections close with kBroken.
   virtual void set_key_ring(const KeyRing& /*key_ring*/) {}

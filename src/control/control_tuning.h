@@ -43,9 +43,10 @@ struct ControlTuning {
   Duration max_invitation_wait = 12s;
 
   // The record of a deleted volume answers the retries of its creation for this long, and a later
-  // retry gets kUnknownOutcome. The count bounds those records to about 400 KiB.
+  // retry gets kUnknownOutcome. The count bounds those records to about 1.6 MiB, and covers 8 s at
+  // 2,000 jobs per second.
   Duration deleted_record_retention = 30s;
-  std::uint32_t max_deleted_record_count = 4096;
+  std::uint32_t max_deleted_record_count = 16384;
 
   // The root leader counts as busy at this rate of answers. See LoadMeter.
   std::uint32_t busy_answers_per_second = 256;
@@ -134,11 +135,14 @@ struct ControlTuning {
 
   // The leader's event loop (journal/design/root-overload.md)
 
+  // A busy leader reads its sessions this often. All changes of one batch share a log entry.
+  static constexpr Duration kBusyInputInterval = 3ms;
   // These bound the commands, reports and log entries that are on their way. The minimum suits a
   // slow link, and the maximum 2,500 requests per second at a round trip of 50 ms.
   static constexpr std::size_t kMinVolumeRequestWindow = 128;
   static constexpr std::size_t kMaxActiveVolumeRequests = 1024;
-  // The window grows while requests take less than this. A creation takes 0.4 s at that round trip.
+  // The window grows while requests take less than this, and the leader reads all its input. A
+  // creation takes 0.4 s at that round trip.
   static constexpr Duration kTargetRequestTime = 750ms;
   static constexpr std::size_t kMaxActiveListings = 2;
   // In a cluster with several tenants, one of them starts at most one request in this interval, on

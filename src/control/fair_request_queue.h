@@ -22,10 +22,17 @@ inline CallerKey get_caller_key(const RequestOrigin& origin) {
   return {origin.connection_id, origin.caller_id};
 }
 
-// Returns when the call of a request that arrives at `now` has begun. A false age only reorders the
-// requests of its own tenant.
-inline Time get_call_start_time(const control::Request& request, Time now) {
-  return now - std::clamp<Duration>(Duration(request.call_age_ns()), 0s, 1h);
+// A false age only reorders the requests of its own tenant.
+inline Duration get_call_age(const control::Request& request) {
+  return std::clamp<Duration>(Duration(request.call_age_ns()), 0s, 1h);
+}
+
+// Returns the position of a request that arrives at `now`: the start of its call. The end of a job
+// precedes every start, because it frees space, or must publish a volume before its ttl ends.
+inline Time get_queue_position(const control::Request& request, Time now) {
+  const bool ends_job =
+      request.has_delete_volume_id() || request.has_publish_cache() || request.has_publish_output();
+  return now - get_call_age(request) - (ends_job ? 2h : 0h);
 }
 
 // The queue keeps a TenantState for its owner while that tenant has a request.
@@ -38,10 +45,10 @@ class FairRequestQueue {
     std::size_t active_count = 0;
   };
 
-  void add_request(TenantId tenant_id, const CallerKey& caller_key, Time call_start_time,
+  void add_request(TenantId tenant_id, const CallerKey& caller_key, Time position_time,
                    Entry entry) {
     update_caller(tenant_id, caller_key, [&](Caller& caller) {
-      caller.waiting_entries.emplace(call_start_time, std::move(entry));
+      caller.waiting_entries.emplace(position_time, std::move(entry));
     });
   }
 
@@ -52,16 +59,16 @@ class FairRequestQueue {
            tenants_.at(tenant_id).waiting_count >= ControlTuning::kMaxWaitingRequestsPerTenant;
   }
 
-  // Returns the next request of the next tenant for which may_start(tenant, is_caller_idle) is
-  // true. That request is in progress until finish_request().
+  // Returns the next request of the next tenant for which may_start(tenant, caller_key,
+  // is_caller_idle) is true. That request is in progress until finish_request().
   template <typename Predicate>
   std::optional<Entry> take_request(const Predicate& may_start) {
     auto position = waiting_tenant_ids_.upper_bound(last_served_id_);
     for (std::size_t count = 0; count < waiting_tenant_ids_.size(); ++count, ++position) {
       position = position != waiting_tenant_ids_.end() ? position : waiting_tenant_ids_.begin();
       TenantEntry& tenant = tenants_.at(*position);
-      const auto [caller_active_count, call_start_time, caller_key] = *tenant.turns.begin();
-      if (may_start(static_cast<Tenant&>(tenant), caller_active_count == 0)) {
+      const auto [caller_active_count, position_time, caller_key] = *tenant.turns.begin();
+      if (may_start(static_cast<Tenant&>(tenant), caller_key, caller_active_count == 0)) {
         last_served_id_ = *position;
         std::optional<Entry> entry;
         update_caller(last_served_id_, caller_key, [&](Caller& caller) {
@@ -117,7 +124,7 @@ class FairRequestQueue {
 
  private:
   struct Caller {
-    std::multimap<Time, Entry> waiting_entries;  // By the start of their calls.
+    std::multimap<Time, Entry> waiting_entries;  // By get_queue_position().
     std::size_t active_count = 0;
   };
 

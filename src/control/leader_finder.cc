@@ -368,7 +368,8 @@ bool LeaderFinder::may_reach_quorum() const {
       return !candidate->failure && candidate->incarnation == member.incarnation;
     }
     const auto entry = candidates_.find(member.address);
-    return entry == candidates_.end() || entry->second.silence_time > max_silence_time;
+    return entry == candidates_.end() || entry->second.silence_time > max_silence_time ||
+           channel_.is_awaiting_handshake({member.address});
   });
 }
 

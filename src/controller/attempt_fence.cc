@@ -34,7 +34,7 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
   std::shared_ptr<Operation>& operation = operations_[key];
   if (!operation) {
     operation = std::make_shared<Operation>();
-    check_times_.emplace_back(now + kOperationRetentionMargin, key);
+    check_times_.emplace_back(now + 2 * kOperationRetentionMargin, key);
   }
   if (attempt.number() <= operation->latest_number) {
     return std::nullopt;
@@ -51,7 +51,7 @@ void AttemptFence::erase_expired_operations(Time now) {
     if (entry->second.use_count() == 1 && entry->second->expiry_time <= now) {
       operations_.erase(entry);
     } else {
-      check_times_.emplace_back(now + kOperationRetentionMargin, entry->first);
+      check_times_.emplace_back(now + 2 * kOperationRetentionMargin, entry->first);
     }
   }
 }

@@ -2,8 +2,9 @@
 // after its call has completed through another node, or has timed out. Not thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -47,7 +48,7 @@ class AttemptFence {
 
   Runtime& runtime_;
   std::uint64_t leadership_nonce_;
-  std::map<OperationKey, std::shared_ptr<Operation>> operations_;
+  absl::flat_hash_map<OperationKey, std::shared_ptr<Operation>> operations_;
   std::deque<std::pair<Time, OperationKey>> check_times_;  // One for each operation.
 };
 

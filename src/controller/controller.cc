@@ -40,6 +40,11 @@ bool uses_names(const control::Request& request) {
          request.has_create_output() || request.has_publish_output();
 }
 
+// A node reports the first leader of a volume to a busy root only with its next heartbeat.
+bool is_leader_expected(const ControllerContext& context, const Volume& volume) {
+  return volume.find_leader() != nullptr || (context.is_busy() && !volume.is_stalled);
+}
+
 }  // namespace
 
 Controller::Parts::Parts(ControllerContext& context, const control::ClusterView& view)
@@ -122,6 +127,9 @@ Time Controller::poll() {
       context_.runtime.get_time());
   handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
   transfer_volume_leaderships();
+  if (const bool is_busy = context_.is_busy(); std::exchange(was_busy_, is_busy) != is_busy) {
+    context_.runtime.set_control_input_interval(is_busy ? ControlTuning::kBusyInputInterval : 0s);
+  }
   if (context_.serves_names()) {
     delete_expired_caches(state_);
   }
@@ -129,13 +137,16 @@ Time Controller::poll() {
   parts_->rotator.advance_rotation();
   parts_->token_collector.collect_if_due();
   pending_answers_.answer_ready_requests();
-  for (const WorkClass work_class : {WorkClass::kForeground, WorkClass::kBulk}) {
+  const auto reconcile_volumes = [this](WorkClass work_class) {
     parts_->reconciler.reconcile_dirty_volumes(
         work_class, context_.runtime.get_time() + ControlTuning::kTimeSlice);
-  }
-  parts_->refresher.run_ready_functions(context_.runtime.get_time() + ControlTuning::kTimeSlice);
-  start_queued_requests(listing_requests_);
+  };
+  reconcile_volumes(WorkClass::kForeground);
+  // A job's deletion precedes the reconciler's, which its report of the retirement would cause.
   start_queued_requests(volume_requests_);
+  reconcile_volumes(WorkClass::kBulk);
+  start_queued_requests(listing_requests_);
+  parts_->refresher.run_ready_functions(context_.runtime.get_time() + ControlTuning::kTimeSlice);
   parts_->lease.update_grantors();
   store_.flush();
   if (state_.has_dirty_volumes()) {
@@ -144,12 +155,14 @@ Time Controller::poll() {
   return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
 }
 
-// An attach to a volume that this node leads would wait behind the handshakes of all new jobs.
+// An attach to a volume that this node leads would wait behind the handshakes of all new jobs. And
+// the replicas of a leader that cannot read all its input would take CPU time from the root.
 void Controller::transfer_volume_leaderships() {
   constexpr Duration kTransferInterval = 500ms;
   const Time now = context_.runtime.get_time();
-  if (!handshake_overload_.has_lasting_backlog(now) || !context_.overload.is_overloaded(now) ||
-      now < next_transfer_time_) {
+  const bool has_backlog =
+      handshake_overload_.has_lasting_backlog(now) || context_.runtime.has_unread_control_input();
+  if (!has_backlog || !context_.overload.is_overloaded(now) || now < next_transfer_time_) {
     return;
   }
   next_transfer_time_ = now + kTransferInterval;
@@ -165,6 +178,7 @@ void Controller::transfer_volume_leaderships() {
 }
 
 void Controller::resign() {
+  context_.runtime.set_control_input_interval(0s);
   control::Response response;
   response.mutable_interrupted();
   for (const auto& [origin, principal] : context_.open_requests) {
@@ -274,8 +288,8 @@ void Controller::start_queued_requests(RequestQueue& queue) {
       (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : ControlTuning::kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
     start_attempt(*entry);
-    context_.runtime.request_poll();
     if (context_.runtime.get_time() >= deadline) {
+      context_.runtime.request_poll();
       break;
     }
   }
@@ -414,7 +428,7 @@ void Controller::create_volume(const RequestOrigin& origin,
              is_output_request(request) ? label.output_name() : label.name()});
         if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
             volume->parameters.ttl > 0s && !request.accepts_existing() &&
-            !request.replaces_output() && volume->find_leader() != nullptr && !is_overdue) {
+            !request.replaces_output() && is_leader_expected(context_, *volume) && !is_overdue) {
           refresh.request_reports(*volume);
           if (volume->is_retired) {
             delete_expired_volume(state_, *volume);

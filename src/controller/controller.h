@@ -105,6 +105,8 @@ class Controller {
   // `replaced_id` is 0 if the output has replaced no volume.
   void respond_after_publication(const RequestOrigin& origin, VolumeId output_id,
                                  VolumeId replaced_id);
+  // Returns whether the change is not replicated, and a node that lacks it may report soon.
+  [[nodiscard]] bool expects_report(VolumeId volume_id);
   void expedite_change(Volume& volume);
 
   // In output_requests.cc.
@@ -136,6 +138,7 @@ class Controller {
   ReplicaHost& host_;
   OverloadDetector handshake_overload_;
   Time next_transfer_time_{};
+  bool was_busy_ = false;
   LeadershipId leadership_id_;
   control::ClusterView initial_view_;
   ViewObserver view_observer_;

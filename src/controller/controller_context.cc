@@ -45,11 +45,20 @@ bool ControllerContext::holds_lease() const {
   return state.get_feature_level() < kRootLeaseFeatureLevel || runtime.get_time() < lease_end_time;
 }
 
+bool ControllerContext::is_busy() const {
+  return state.get_feature_level() >= kGatewayFeatureLevel && load.is_busy(runtime.get_time());
+}
+
+// The group has committed its retirement, so it refuses every request, and a recovered root deletes
+// it again. Unlike a sealed volume, it cannot be a layer. A waiting creation may need its space.
+bool ControllerContext::may_defer_deletion(const Volume& volume) const {
+  return volume.phase == control::PHASE_DELETED && volume.is_retired && !volume.is_sealed &&
+         is_busy() && unplaced_requests.empty();
+}
+
 void ControllerContext::send_command(const Node& node, control::NodeCommand command) {
   if (node.session_id != kNoConnection) {
-    store.run_after_commit([this, session_id = node.session_id, command = std::move(command)] {
-      send_node_command(runtime, session_id, command);
-    });
+    commands.send_command(node.session_id, std::move(command));
   }
 }
 
@@ -107,6 +116,7 @@ void ControllerContext::send_answer(const RequestOrigin& origin, control::Respon
     envelope.mutable_leader_status()->set_credit(credit);
   }
   *envelope.mutable_response() = std::move(response);
+  commands.send_deferred_commands(origin.connection_id);
   send_envelope(runtime, origin.connection_id, envelope);
 }
 
@@ -114,7 +124,7 @@ control::LeaderStatus ControllerContext::get_leader_status() const {
   control::LeaderStatus status;
   *status.mutable_clock() = fence.read_clock();
   status.mutable_clock()->set_next_sequence(answered_sequence);
-  status.set_is_busy(load.is_busy(runtime.get_time()));
+  status.set_is_busy(is_busy());
   return status;
 }
 

@@ -10,6 +10,7 @@
 #include "controller/access/request_auditor.h"
 #include "controller/attempt_fence.h"
 #include "controller/catalog/space_reclaimer.h"
+#include "controller/command_sender.h"
 #include "controller/load_meter.h"
 #include "controller/overload_detector.h"
 #include "controller/state/cluster_state.h"
@@ -39,6 +40,11 @@ struct ControllerContext {
   // Returns who has sent a request. After its answer, returns a principal without any right.
   [[nodiscard]] const Principal& get_principal(const RequestOrigin& origin) const;
 
+  // See LoadMeter. Below kGatewayFeatureLevel no leader is busy.
+  [[nodiscard]] bool is_busy() const;
+  // Returns whether the deletion of the volume's replicas may wait for other messages.
+  [[nodiscard]] bool may_defer_deletion(const Volume& volume) const;
+
   // See NameLease. A cluster below kRootLeaseFeatureLevel needs none.
   [[nodiscard]] bool holds_lease() const;
   // Returns whether this root may answer requests for volumes and keys, and expire keys.
@@ -55,6 +61,7 @@ struct ControllerContext {
   TimerQueue& timers;
   RecordStore& store;
   ClusterState& state;
+  CommandSender commands{runtime, store};
   AttemptFence fence{runtime};
   SpaceReclaimer reclaimer{runtime, state};
   RequestAuditor auditor{runtime, state};

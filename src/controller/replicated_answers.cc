@@ -16,14 +16,6 @@ namespace {
 // On a full link the nodes stay up, and queue notices extend the call.
 constexpr Duration kMaxReplicaWait = ControlTuning::kMaxSlowCreationTime;
 
-// Returns whether the change is not replicated, and a node that lacks it is not yet suspect.
-bool expects_report(ClusterState& state, VolumeId volume_id) {
-  return !is_change_replicated(state, volume_id) &&
-         std::ranges::any_of(list_outdated_nodes(state, volume_id), [](const Node* node) {
-           return node->liveness <= Liveness::kReconnecting;
-         });
-}
-
 Result<void> check_replication(ClusterState& state, VolumeId volume_id) {
   if (is_change_replicated(state, volume_id)) {
     return {};
@@ -39,6 +31,13 @@ Result<void> check_replication(ClusterState& state, VolumeId volume_id) {
 
 }  // namespace
 
+bool Controller::expects_report(VolumeId volume_id) {
+  return !is_change_replicated(state_, volume_id) &&
+         std::ranges::any_of(list_outdated_nodes(state_, volume_id), [this](const Node* node) {
+           return parts_->membership.may_report_soon(*node);
+         });
+}
+
 void Controller::expedite_change(Volume& volume) {
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && replica.node->liveness == Liveness::kReconnecting) {
@@ -53,10 +52,14 @@ void Controller::expedite_change(Volume& volume) {
 // Silent nodes may still serve the volume, or bring it back after a recovery.
 void Controller::respond_after_deletion(const RequestOrigin& origin, VolumeId volume_id) {
   if (Volume* volume = state_.find_volume(volume_id)) {
+    if (context_.may_defer_deletion(*volume)) {
+      mark_rare_branch("root.defer_deletion");
+      return context_.respond_done(origin, {});
+    }
     expedite_change(*volume);
   }
   pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
-    if (expects_report(state_, volume_id) && !is_overdue) {
+    if (expects_report(volume_id) && !is_overdue) {
       return false;
     }
     context_.respond_done(origin, check_replication(state_, volume_id));
@@ -74,7 +77,7 @@ void Controller::respond_after_publication(const RequestOrigin& origin, VolumeId
     }
   }
   pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
-    if ((expects_report(state_, output_id) || expects_report(state_, replaced_id)) && !is_overdue) {
+    if ((expects_report(output_id) || expects_report(replaced_id)) && !is_overdue) {
       return false;
     }
     context_.respond_done(origin, check_replication(state_, output_id));
@@ -95,7 +98,7 @@ void Controller::respond_after_key_change(const RequestOrigin& origin, const Qua
     expedite_change(*state_.find_volume(volume_id));
   }
   pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
-    const auto is_awaited = [&](VolumeId volume_id) { return expects_report(state_, volume_id); };
+    const auto is_awaited = [&](VolumeId volume_id) { return expects_report(volume_id); };
     if (!is_overdue && std::ranges::any_of(awaited_ids, is_awaited)) {
       return false;
     }

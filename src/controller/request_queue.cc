@@ -10,8 +10,8 @@ namespace ramvol {
 void RequestQueue::add_request(Entry entry) {
   const RequestOrigin origin = entry.origin;
   const TenantId tenant_id{entry.request.tenant_id()};
-  const Time call_start_time = get_call_start_time(entry.request, context_.runtime.get_time());
-  queue_.add_request(tenant_id, get_caller_key(origin), call_start_time, std::move(entry));
+  const Time position_time = get_queue_position(entry.request, context_.runtime.get_time());
+  queue_.add_request(tenant_id, get_caller_key(origin), position_time, std::move(entry));
   ++queue_.find_tenant(tenant_id)->state.request_counts[origin.connection_id];
   context_.runtime.request_poll();
   schedule_notices();
@@ -38,9 +38,10 @@ std::optional<RequestQueue::Entry> RequestQueue::take_request() {
   if (queue_.get_active_count() >= 2 * max_active_count_) {
     return std::nullopt;
   }
-  std::optional<Entry> entry =
-      queue_.take_request([this](const Queue::Tenant& tenant, bool is_caller_idle) {
-        return tenant.active_count < get_share(is_caller_idle ? max_active_count_ : window_) &&
+  std::optional<Entry> entry = queue_.take_request(
+      [this](const Queue::Tenant& tenant, const CallerKey& caller_key, bool is_caller_idle) {
+        const bool is_direct_job = is_caller_idle && caller_key.second == 0;
+        return tenant.active_count < get_share(is_direct_job ? max_active_count_ : window_) &&
                has_rate_left(tenant.state);
       });
   if (entry) {
@@ -67,7 +68,8 @@ std::uint32_t RequestQueue::finish_request(const RequestOrigin& origin) {
     return 0;
   }
   const auto [tenant_id, start_time] = request->second;
-  if (context_.runtime.get_time() - start_time >= ControlTuning::kTargetRequestTime) {
+  if (context_.runtime.get_time() - start_time >= ControlTuning::kTargetRequestTime ||
+      context_.runtime.has_unread_control_input()) {
     window_ = std::max(window_ - 1, min_window_);
   } else if (queue_.has_waiting_requests()) {
     window_ = std::min(window_ + 1, max_active_count_);

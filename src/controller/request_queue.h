@@ -1,7 +1,8 @@
 // Admission control for one class of requests to the root leader. A window of them is in progress,
 // and the others wait in the order of FairRequestQueue. The tenants with requests share the window
-// equally. A caller's only request, such as a job's, needs no space in the window. In a cluster
-// with several tenants, each also has a maximum rate. Not thread-safe.
+// equally. The only request of a direct connection needs no space in the window, because such jobs
+// are limited by their handshakes. In a cluster with several tenants, each also has a maximum rate.
+// Not thread-safe.
 #pragma once
 
 #include <map>

@@ -178,6 +178,13 @@ Time EventLoop::get_backlog_deadline() { return transport_->get_backlog_deadline
 
 bool EventLoop::has_handshake_backlog() { return transport_->has_handshake_backlog(); }
 
+bool EventLoop::has_unread_control_input() { return transport_->has_unread_control_input(); }
+
+void EventLoop::set_control_input_interval(Duration interval) {
+  transport_->set_control_input_interval(interval);
+  set_polling_mode(interval == 0s ? net::PollingMode::kYielding : net::PollingMode::kDisabled);
+}
+
 void EventLoop::set_key_ring(const KeyRing& key_ring) { transport_->set_key_ring(key_ring); }
 
 std::vector<ConnectionId> EventLoop::find_accepted_connections(

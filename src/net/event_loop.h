@@ -81,6 +81,8 @@ class EventLoop final : public Runtime {
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override;
   bool has_handshake_backlog() override;
+  bool has_unread_control_input() override;
+  void set_control_input_interval(Duration interval) override;
   void set_key_ring(const KeyRing& key_ring) override;
   std::vector<ConnectionId> find_accepted_connections(
       const std::function<bool(ConnectionId, const Principal&)>& predicate) override;

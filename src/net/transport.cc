@@ -277,15 +277,39 @@ void Transport::create_background_epolls() {
 }
 
 // Level-triggered epoll returns the ready descriptors in turn, so no connection starves.
-void Transport::handle_background_events(Epoll& epoll) {
+Transport::InputResult Transport::handle_background_events(Epoll& epoll) {
+  bool has_events = false;
   const Time deadline = read_boot_clock() + kMaxBackgroundDuration;
   std::span<const epoll_event> events;
   do {
     events = epoll.wait_for_events(Duration::zero());
+    has_events |= !events.empty();
     for (const epoll_event& event : events) {
       handle_connection_event(Epoll::get_key(event), event.events);
     }
   } while (events.size() == kBackgroundBatchSize && read_boot_clock() < deadline);
+  return events.size() == kBackgroundBatchSize ? InputResult::kTimeSliceEnded
+         : has_events                          ? InputResult::kAllRead
+                                               : InputResult::kNone;
+}
+
+// The first input after an idle interval is read at once. After a full time slice, the next
+// iteration reads again even without an event, and so clears has_unread_control_input_.
+void Transport::handle_control_events() {
+  const Time start_time = read_boot_clock();
+  const InputResult result = handle_background_events(*context_.control_epoll);
+  const bool has_events = result != InputResult::kNone;
+  has_unread_control_input_ = result == InputResult::kTimeSliceEnded;
+  has_background_input_ |= has_events;
+  const bool was_suspended = control_input_time_ != kNever;
+  const bool is_suspended =
+      has_unread_control_input_ || (has_events && control_input_interval_ > 0s);
+  control_input_time_ = is_suspended ? start_time + control_input_interval_ : kNever;
+  if (is_suspended != was_suspended) {
+    context_.epoll.modify_descriptor(context_.control_epoll->get_descriptor(),
+                                     {EventSource::kBackground, kControlEpollIndex},
+                                     is_suspended ? 0 : +EPOLLIN);
+  }
 }
 
 void Transport::set_accept_handler(ConnectionHandler& handler) {
@@ -383,6 +407,8 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
   if (key.source == EventSource::kListener) {
     has_background_input_ = true;
     accept_connections(listeners_[key.id]);
+  } else if (key.source == EventSource::kBackground && key.id == kControlEpollIndex) {
+    handle_control_events();
   } else if (key.source == EventSource::kBackground) {
     has_background_input_ = true;
     handle_background_events(*background_epolls_[key.id]);
@@ -399,6 +425,9 @@ void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
 }
 
 void Transport::finish_events() {
+  if (control_input_time_ != kNever && read_boot_clock() >= control_input_time_) {
+    handle_control_events();
+  }
   has_handshake_backlog_ =
       std::exchange(has_background_input_, false) && admission_.has_pending_handshake();
   if (maintenance_time_ != kNever) {
@@ -466,7 +495,7 @@ void Transport::destroy_closed_connections() {
 Time Transport::get_deadline() const {
   const bool has_pending_work = !context_.unflushed_ids.empty() || !context_.closed_ids.empty() ||
                                 context_.has_observed_queue_shrunk;
-  return has_pending_work ? Time{} : maintenance_time_;
+  return has_pending_work ? Time{} : std::min(maintenance_time_, control_input_time_);
 }
 
 void Transport::report_warning(const std::string& message) {

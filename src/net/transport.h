@@ -26,6 +26,8 @@ class Transport {
     return admission_.has_pending_handshake() ? backlog_deadline_ : Time{};
   }
   [[nodiscard]] bool has_handshake_backlog() const { return has_handshake_backlog_; }
+  [[nodiscard]] bool has_unread_control_input() const { return has_unread_control_input_; }
+  void set_control_input_interval(Duration interval) { control_input_interval_ = interval; }
   void set_payload_observer(PayloadObserver* observer) { context_.payload_observer = observer; }
 
   void set_key_ring(const KeyRing& key_ring);
@@ -86,7 +88,9 @@ class Transport {
   [[nodiscard]] bool requires_tls(bool is_peer_local) const;
 
   void create_background_epolls();
-  void handle_background_events(Epoll& epoll);
+  enum class InputResult : std::uint8_t { kNone, kAllRead, kTimeSliceEnded };
+  InputResult handle_background_events(Epoll& epoll);
+  void handle_control_events();
   void handle_connection_event(EventKey key, std::uint32_t events);
   void set_accepting(bool is_accepting);
   void accept_connections(const Listener& listener);
@@ -116,10 +120,13 @@ class Transport {
   // handshakes and for the control plane. Each gets a time slice, so a backlog of key exchanges
   // delays no heartbeat or request, and neither kind delays the replicas.
   std::array<std::optional<Epoll>, 2> background_epolls_;
+  Duration control_input_interval_{};
+  Time control_input_time_ = kNever;  // Until then, the control plane's epoll wakes nobody.
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};
   bool has_background_input_ = false;  // Since finish_events().
   bool has_handshake_backlog_ = false;
+  bool has_unread_control_input_ = false;
   bool is_accept_paused_ = false;
   Admission admission_;
   OutputBudget output_budget_;

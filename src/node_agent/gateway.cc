@@ -72,7 +72,8 @@ bool Gateway::accepts_client(const control::ProbeRequest& probe) const {
 // its majority fails as kNoQuorum instead of kUnknownOutcome.
 void Gateway::hold_probe(const RequestOrigin& origin, const control::ProbeRequest& probe) {
   const Time now = runtime_.get_time();
-  const bool is_recent = now - leader_clock_time_ < ControlTuning::kLeaderConfirmationTimeout;
+  // The client's previous probe was held for at least this long.
+  const bool is_recent = now - leader_clock_time_ < ControlTuning::kMaxFirstProbeDelay;
   if (leader_clock_ && (session_.is_leader_busy() || (probe.awaits_leader() && is_recent))) {
     return probe_handler_(origin, leader_clock_);
   }
@@ -91,6 +92,7 @@ void Gateway::hold_probe(const RequestOrigin& origin, const control::ProbeReques
 void Gateway::answer_expired_probes() {
   const Time now = runtime_.get_time();
   while (!held_probes_.empty() && held_probes_.begin()->first <= now) {
+    next_probe_deadline_ = now + ControlTuning::kProgressInterval;
     probe_handler_(held_probes_.extract(held_probes_.begin()).mapped(), std::nullopt);
   }
   if (!held_probes_.empty()) {
@@ -136,7 +138,7 @@ bool Gateway::forward_request(const RequestOrigin& origin, const Principal& prin
   WaitingRequest waiting{origin, tenant_id, now};
   *waiting.envelope.mutable_request() = request;
   *waiting.envelope.mutable_caller() = encode_caller(origin.connection_id, principal);
-  queue.add_request(tenant_id, get_caller_key(origin), get_call_start_time(request, now),
+  queue.add_request(tenant_id, get_caller_key(origin), get_queue_position(request, now),
                     std::move(waiting));
   send_requests(request_class);
   return true;
@@ -164,7 +166,8 @@ std::size_t Gateway::get_standing_credit(RequestClass request_class) const {
 
 void Gateway::send_requests(RequestClass request_class) {
   Queue& queue = get_queue(request_class);
-  const auto has_credit = [&](const Queue::Tenant& tenant, bool /*is_caller_idle*/) {
+  const auto has_credit = [&](const Queue::Tenant& tenant, const CallerKey& /*caller_key*/,
+                              bool /*is_caller_idle*/) {
     if (queue.get_tenant_count() > ControlTuning::kMaxGatewayTenantCount) {
       return tenant.active_count == 0 &&
              queue.get_active_count() < ControlTuning::kMaxGatewayTenantCount;
@@ -177,7 +180,7 @@ void Gateway::send_requests(RequestClass request_class) {
     forwarded_requests_[++request_count_] = {waiting->origin, waiting->tenant_id, request_class};
     control::Request& request = *waiting->envelope.mutable_request();
     request.set_call_age_ns(
-        (runtime_.get_time() - get_call_start_time(request, waiting->arrival_time)).count());
+        (get_call_age(request) + runtime_.get_time() - waiting->arrival_time).count());
     waiting->envelope.set_request_id(request_count_);
     session_.send_request(waiting->envelope);
   }

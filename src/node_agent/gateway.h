@@ -72,7 +72,8 @@ class Gateway {
   void answer_expired_probes();
 
   [[nodiscard]] bool is_awaiting_leader() const {
-    return !held_probes_.empty() || !forwarded_requests_.empty();
+    return !held_probes_.empty() || !forwarded_requests_.empty() ||
+           runtime_.get_time() < next_probe_deadline_;
   }
   // Call it before a probe is held or a request is forwarded.
   void start_silence_timer();
@@ -91,6 +92,7 @@ class Gateway {
   std::multimap<Time, RequestOrigin> held_probes_;  // By deadline.
   std::uint64_t leader_probe_id_ = 0;               // Of the gateway's own unanswered probe.
   TimerId probe_timer_;
+  Time next_probe_deadline_{};  // By which the client of an expired probe repeats it.
 
   // The latest reading, until the leader is silent or refuses an attempt. It is never extrapolated,
   // so no error of this node's clock can move an attempt's deadline beyond that of its call.

@@ -26,6 +26,24 @@ bool has_copying_learner(const ReplicaStatus& status) {
   });
 }
 
+// The root learns of a retirement from the leader. It may count a volume in its first term as
+// leaderless for kElectionGracePeriod.
+bool is_routine_change(const ReplicaStatus& previous, ReplicaStatus status) {
+  const bool has_healthy_members = std::ranges::all_of(status.members, &MemberStatus::is_current);
+  if (status.raft_term == RaftTerm{1} && !previous.is_serving) {
+    status.is_serving = false;
+    status.members = previous.members;
+  } else if (status.raft_term == RaftTerm{1} && has_healthy_members) {
+    status.members = previous.members;
+  }
+  if (status.leader_id != status.replica_id) {
+    status.is_retired = previous.is_retired;
+  }
+  status.is_attached = previous.is_attached;
+  status.writer_term = previous.writer_term;
+  return status == previous;
+}
+
 control::ReplicaReport encode_status(const ReplicaStatus& status) {
   control::ReplicaReport report;
   report.set_volume_id(get_value(status.volume_id));
@@ -145,6 +163,11 @@ void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_force
   }
   ReplicaStatus& reported_status = reported_statuses_[volume_id];
   const bool has_changed = *status != reported_status;
+  if (has_changed && !is_forced && omits_routine_changes &&
+      is_routine_change(reported_status, *status)) {
+    watch_deadlines_.erase(volume_id);
+    return;
+  }
   if (has_changed || is_forced) {
     reports.push_back(encode_status(*status));
     const ReplicaUsage usage = host_.get_usage(volume_id).value_or(ReplicaUsage{});

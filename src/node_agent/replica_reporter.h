@@ -31,6 +31,10 @@ class ReplicaReporter {
   Reports collect_watched_changes(Time now);
   [[nodiscard]] bool has_watched_replicas() const { return !watch_deadlines_.empty(); }
 
+  // While this is set, collect_changes() and collect_watched_changes() leave out the changes that
+  // every job makes, and on which the root does not act: the first leader, and the attachment.
+  bool omits_routine_changes = false;
+
   // Makes the next collect_forced() include the volume, even if it has no replica here.
   void force_report(VolumeId volume_id) { forced_ids_.insert(volume_id); }
   void collect_forced(Time now, Reports& reports);

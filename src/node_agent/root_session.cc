@@ -129,7 +129,15 @@ void RootSession::expedite_search() {
   search_leader(0s);
 }
 
+// A busy leader answers the deletion of a volume at once if it knows of its retirement.
 void RootSession::send_request(const control::Envelope& envelope) {
+  const VolumeId deleted_id{envelope.request().delete_volume_id()};
+  if (const auto status = is_leader_busy() ? host_.get_status(deleted_id) : std::nullopt;
+      status && status->is_retired) {
+    reporter_.force_report(deleted_id);
+    is_report_due_ = true;
+    send_reports({});
+  }
   send_envelope(runtime_, connection_id_, envelope);
 }
 
@@ -380,8 +388,10 @@ void RootSession::execute_command(const control::NodeCommand& command) {
       }
       return;
   }
-  is_report_due_ = true;
-  schedule_prompt_report(0s);
+  if (!command.is_deferred()) {
+    is_report_due_ = true;
+    schedule_prompt_report(0s);
+  }
 }
 
 // A session ends when this node learns of a later epoch, so the request is from its own.
@@ -512,6 +522,7 @@ void RootSession::run_scan() {
     add_lease_grant(report);
     *report.mutable_counters() = encode_counters(host_.get_counters());
   }
+  reporter_.omits_routine_changes = is_leader_busy() && !report.is_heartbeat();
   auto replicas = reporter_.collect_changes(now, report.is_heartbeat());
   send_reports(std::move(replicas), std::move(report));
 }
@@ -519,6 +530,7 @@ void RootSession::run_scan() {
 void RootSession::schedule_prompt_report(Duration delay) {
   timers_.reschedule(prompt_timer_, delay, [this] {
     const Time now = runtime_.get_time();
+    reporter_.omits_routine_changes = is_leader_busy() && !is_full_scan_due_;
     send_reports(std::exchange(is_full_scan_due_, false) ? reporter_.collect_changes(now, false)
                                                          : reporter_.collect_watched_changes(now));
   });
@@ -527,11 +539,15 @@ void RootSession::schedule_prompt_report(Duration delay) {
 // The watermark proves the absence of every replica that it has passed and that was not reported,
 // so each report includes the replicas of all commands so far.
 void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeReport report) {
-  reporter_.collect_forced(runtime_.get_time(), replicas);
+  const bool is_due =
+      std::exchange(is_report_due_, false) || !replicas.empty() || report.ByteSizeLong() != 0;
+  if (is_due) {
+    reporter_.collect_forced(runtime_.get_time(), replicas);
+  }
   if (reporter_.has_watched_replicas() && !timers_.is_pending(prompt_timer_)) {
     schedule_prompt_report(ControlTuning::kWatchInterval);
   }
-  if (!std::exchange(is_report_due_, false) && replicas.empty() && report.ByteSizeLong() == 0) {
+  if (!is_due) {
     return;
   }
   control::Envelope envelope;

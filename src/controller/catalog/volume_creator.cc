@@ -175,8 +175,9 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
     creation.report_deadline =
         clock_.get_elapsed() + context_.tuning.create_timeout + 2 * (now - creation.plan_time);
   }
-  const bool is_overdue =
-      creation.report_deadline && clock_.get_elapsed() >= creation.report_deadline;
+  const bool is_overdue = creation.report_deadline &&
+                          clock_.get_elapsed() >= creation.report_deadline &&
+                          !context_.runtime.has_unread_control_input();
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && is_overdue) {
       replica.node->slow_end_time = now + context_.tuning.slow_node_duration;

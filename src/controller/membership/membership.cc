@@ -122,9 +122,10 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     const Time now = context_.runtime.get_time();
     answer.set_is_leader_overloaded(context_.overload.is_overloaded(now) &&
                                     now - ControlTuning::kMaxAnswerInterval < context_.answer_time);
+    context_.commands.send_deferred_commands(connection_id);
     control::Envelope envelope;
     *envelope.mutable_command() = std::move(answer);
-    if (context_.load.is_busy(now) &&
+    if (context_.is_busy() &&
         now - ControlTuning::kLeaderConfirmationTimeout < context_.answer_time) {
       *envelope.mutable_leader_status() = context_.get_leader_status();
     }
@@ -322,6 +323,7 @@ void Membership::reject_session(ConnectionId connection_id, const std::string& r
 
 void Membership::close_session(Node& node) {
   if (node.session_id != kNoConnection) {
+    context_.commands.drop_session(node.session_id);
     reject_session(node.session_id, node.is_gone() ? "this node was removed" : "session timeout",
                    node.is_gone());
     sessions_.erase(std::exchange(node.session_id, kNoConnection));
@@ -334,6 +336,7 @@ void Membership::handle_close(ConnectionId connection_id) {
     return;
   }
   advance_clock();
+  context_.commands.drop_session(connection_id);
   Node& node = *session.mapped();
   node.session_id = kNoConnection;
   if (node.liveness <= Liveness::kReconnecting) {

@@ -37,6 +37,14 @@ class Membership {
   // Returns whether nodes are still reconnecting after this leader took over.
   [[nodiscard]] bool is_warming_up() const;
 
+  // Also true for a node that is suspect only because its session is late, as many are at a new
+  // leader that is overloaded.
+  [[nodiscard]] bool may_report_soon(const Node& node) const {
+    return node.liveness <= Liveness::kReconnecting ||
+           (node.liveness == Liveness::kSuspect && !node.is_refusing &&
+            get_silence(node) < context_.tuning.suspect_timeout);
+  }
+
   // Asks the node for a report, whose refresh_id is then at least the returned one.
   std::uint64_t request_refresh(Node& node, std::optional<VolumeId> volume_id);
 

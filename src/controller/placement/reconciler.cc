@@ -135,7 +135,13 @@ void Reconciler::release_removed_replicas(Volume& volume) {
     return volume.is_removed(replica) && replica.is_absent() &&
            !(is_being_deleted && replica.node->is_only_removed());
   };
-  if (std::ranges::any_of(volume.replicas, is_released)) {
+  // The reports of deferred deletions arrive one by one, and then share one change of the record.
+  const bool expects_report =
+      context_.may_defer_deletion(volume) &&
+      std::ranges::any_of(volume.replicas, [](const PlacedReplica& replica) {
+        return !replica.is_absent() && replica.node->is_connected();
+      });
+  if (!expects_report && std::ranges::any_of(volume.replicas, is_released)) {
     state_.update_volume(volume, [&] { std::erase_if(volume.replicas, is_released); });
   }
   for (PlacedReplica& replica : volume.replicas) {
@@ -148,6 +154,7 @@ void Reconciler::release_removed_replicas(Volume& volume) {
       command.mutable_delete_replica()->set_command_sequence(replica.command_sequence);
       command.mutable_delete_replica()->set_is_volume_deleted(volume.phase ==
                                                               control::PHASE_DELETED);
+      command.set_is_deferred(context_.may_defer_deletion(volume));
       context_.send_command(node, std::move(command));
     }
   }

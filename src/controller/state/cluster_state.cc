@@ -131,6 +131,7 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
             .next_replica_id = record.next_replica_id(),
             .lineage = record.lineage(),
             .location = location};
+  volumes_by_id_[volume.volume_id] = &volume;
   volume.answers_retries = record.answers_retries();
   volume.may_hide_majority = may_hide_majority_ && is_from_earlier_epoch(volume.volume_id);
   volume.replicas.reserve(record.replicas_size());
@@ -409,8 +410,7 @@ std::size_t ClusterState::get_required_domain_count() const {
 }
 
 Volume* ClusterState::find_volume(VolumeId volume_id) {
-  const auto entry = volumes_.find(volume_id);
-  return entry == volumes_.end() ? nullptr : &entry->second;
+  return find_pointer(volumes_by_id_, volume_id);
 }
 
 Volume* ClusterState::find_volume_by_name(const QualifiedName& name) {
@@ -430,12 +430,14 @@ Volume* ClusterState::find_deleted_volume(const std::string& request_key,
              : nullptr;
 }
 
-const Volume& ClusterState::get_root_volume() { return volumes_.at(get_root_volume_id(epoch_)); }
+const Volume& ClusterState::get_root_volume() {
+  return *volumes_by_id_.at(get_root_volume_id(epoch_));
+}
 
 Volume& ClusterState::add_volume(Volume volume) {
   volume.may_hide_majority = may_hide_majority_ && is_from_earlier_epoch(volume.volume_id);
-  const auto [entry, is_new] = volumes_.emplace(volume.volume_id, std::move(volume));
-  RAMVOL_CHECK(is_new);
+  const auto entry = volumes_.emplace_hint(volumes_.end(), volume.volume_id, std::move(volume));
+  RAMVOL_CHECK(volumes_by_id_.emplace(entry->first, &entry->second).second);
   account_volume(entry->second, 1);
   store_volume(entry->second);
   mark_dirty(entry->second);
@@ -569,6 +571,7 @@ void ClusterState::set_leader_hint(Volume& volume, ReplicaId leader_hint) {
 void ClusterState::erase_volume(Volume& volume) {
   RAMVOL_CHECK(volume.phase == control::PHASE_DELETED && volume.replicas.empty());
   store_.erase_record(volume.location);
+  volumes_by_id_.erase(volume.volume_id);
   volumes_.erase(VolumeId(volume.volume_id));
 }
 
@@ -582,7 +585,7 @@ void ClusterState::mark_dirty(Volume& volume) {
 
 void ClusterState::mark_volumes_dirty(const Node& node) {
   for (const VolumeId volume_id : node.volume_ids) {
-    mark_dirty(volumes_.at(volume_id));
+    mark_dirty(*volumes_by_id_.at(volume_id));
   }
 }
 

@@ -3,6 +3,8 @@
 // thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -220,8 +222,9 @@ class ClusterState {
   std::uint64_t node_update_count_ = 0;
 
   std::map<VolumeId, Volume> volumes_;
+  absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;  // A lookup in volumes_ misses the cache.
   std::map<QualifiedName, Volume*> volumes_by_name_;
-  std::set<std::pair<QualifiedName, VolumeId>> deleted_request_keys_;
+  absl::btree_set<std::pair<QualifiedName, VolumeId>> deleted_request_keys_;
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;         // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;    // Has no empty sets.
   std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;  // By Lineage::ended_key.

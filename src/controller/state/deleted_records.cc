@@ -33,8 +33,9 @@ void DeletedRecords::erase_expired_records() {
   for (; !deadlines_.empty() && deadlines_.front().first <= now; deadlines_.pop_front()) {
     erase_record(deadlines_.front().second);
   }
-  if (!deadlines_.empty()) {
-    context_.timers.reschedule(erase_timer_, deadlines_.front().first - now,
+  constexpr Duration kEraseDelay = 100ms;  // The records of that time share one log entry.
+  if (!deadlines_.empty() && !context_.timers.is_pending(erase_timer_)) {
+    context_.timers.reschedule(erase_timer_, deadlines_.front().first - now + kEraseDelay,
                                [this] { erase_expired_records(); });
   }
 }

@@ -1,6 +1,7 @@
 #include "controller/state/record_page.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "control/encoding.h"
@@ -22,7 +23,11 @@ bool RecordPage::fits_into_gap(std::string_view record, std::size_t gap_length) 
 }
 
 std::uint16_t RecordPage::get_header(std::size_t offset) const {
-  return decode_record<std::uint16_t>(std::string_view(bytes_).substr(offset));
+  std::uint16_t header = 0;
+  if (offset + kRecordHeaderBytes <= kPageSize) {
+    std::memcpy(&header, &bytes_[offset], sizeof(header));
+  }
+  return header;
 }
 
 std::string_view RecordPage::get_record(std::size_t offset) const {
