@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "control/encoding.h"
 #include "wire/frame_type.h"
 
 namespace ramvol::sim {
@@ -11,6 +12,11 @@ namespace {
 // A client that has been silent this long has certainly lost its attachments: the failover term.
 constexpr Duration kLapseSilence = 10s;
 constexpr Duration kUnlimited = 1000h;
+
+bool is_root_mutation(const Frame& frame) {
+  const std::optional<control::Envelope> envelope = parse_envelope(frame);
+  return envelope && envelope->request().has_attempt();
+}
 
 }  // namespace
 
@@ -129,6 +135,8 @@ void FaultInjector::schedule_fault() {
     if (trigger_ || random_.draw_boolean(0.5)) {
       trigger_.reset();
       (this->*fault)(draw_node());
+    } else if (options_.cluster.has_root && random_.draw_boolean(0.25)) {
+      trigger_ = {FrameType::kControl, random_.draw_log_uniform(1, 3), fault, true};
     } else {
       trigger_ = {random_.draw_choice({FrameType::kRaftMessage, FrameType::kCopyResponse,
                                        FrameType::kClientRequest, FrameType::kClientResponse,
@@ -140,11 +148,13 @@ void FaultInjector::schedule_fault() {
 }
 
 void FaultInjector::observe_frame(const Host& source, const Host& destination, const Frame& frame) {
-  if (!trigger_ || frame.type != trigger_->frame_type || --trigger_->frame_count > 0) {
+  if (!trigger_ || frame.type != trigger_->frame_type ||
+      (trigger_->hits_gateway && !is_root_mutation(frame)) || --trigger_->frame_count > 0) {
     return;
   }
-  const Fault fault = std::exchange(trigger_, {})->fault;
-  const Host* target = random_.draw_boolean(0.5) ? &source : &destination;
+  const Fault fault = trigger_->fault;
+  const bool hits_source = std::exchange(trigger_, {})->hits_gateway || random_.draw_boolean(0.5);
+  const Host* target = hits_source ? &source : &destination;
   if (dynamic_cast<const SimulatedNode*>(target) == nullptr) {
     target = target == &source ? &destination : &source;
   }

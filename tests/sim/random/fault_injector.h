@@ -38,6 +38,8 @@ class FaultInjector {
     FrameType frame_type;
     std::uint64_t frame_count;
     Fault fault;
+    // Counts only the root requests that a gateway receives or forwards, and hits that gateway.
+    bool hits_gateway = false;
   };
 
   void schedule_fault();

@@ -97,6 +97,9 @@ RunOptions draw_run_options(std::uint64_t seed) {
   cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
   cluster.tuning = draw_tuning(random);
   cluster.control_tuning = draw_control_tuning(random);
+  if (seed % 16 >= 8) {
+    cluster.control_tuning.busy_answers_per_second = 2;
+  }
   cluster.failure_domain_count = random.draw_choice({0, 0, 3, 4});
   cluster.network = draw_network_options(random);
   cluster.restart_delay = random.draw_duration(100us, 30ms);

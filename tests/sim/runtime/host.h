@@ -25,6 +25,9 @@ class HostClock {
   // Each call returns a later time than the previous one, as computation takes time.
   Time read_time();
 
+  // Makes the next reading later by `duration`. Simulated time catches up after the step.
+  void add_cpu_time(Duration duration) { previous_time_ = read_time() + duration; }
+
   // Returns when this clock will reach `time` at its current rate. Requires a rate above 0.
   [[nodiscard]] SimulatedTime predict_time(Time time) const;
 
@@ -48,6 +51,15 @@ class HostClock {
 enum class ClockMode : std::uint8_t {
   kRunning,  // SIGSTOP.
   kFrozen,   // A paused virtual machine, whose clock does not count the pause.
+};
+
+// What a process's work costs. Its next step starts only when that time has passed, so input can
+// arrive faster than it is handled. The output of a step still leaves at its start.
+struct CpuCosts {
+  Duration step{};
+  Duration handshake{};  // At either end of a connection between two machines.
+  Duration received_frame{};
+  Duration written_connection{};  // For each connection with output in a step.
 };
 
 // Runs at most one process at a time.
@@ -75,6 +87,8 @@ class Host {
 
   // Hosts with the same link are on one machine. Set it before the host's first connection.
   MachineLink* machine_link = nullptr;
+  CpuCosts cpu_costs;
+  Duration cpu_time{};                 // The sum of those costs so far.
   bool has_handshake_backlog = false;  // Only what its runtime reports: it delays nothing.
   bool refuses_connections = false;    // As a firewall can make it, although it listens.
 

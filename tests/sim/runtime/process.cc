@@ -25,8 +25,16 @@ constexpr double kPartialPayloadProbability = 0.3;
 // A connection with more queued bytes is broken, as in EventLoop.
 constexpr std::size_t kMaxQueuedBytes = 64 * kMiB;
 
+// In one step, as in EventLoop: of accepting connections, and again of reading control frames.
+constexpr Duration kMaxBackgroundTime = 10ms;
+
 // A process that runs this many steps without input within one second never sleeps.
 constexpr std::uint64_t kMaxIdleStepsPerSecond = 10'000;
+
+bool has_control_input(const Socket& socket) {
+  return !socket.received_packets.empty() &&
+         socket.received_packets.front().frame_type == FrameType::kControl;
+}
 
 }  // namespace
 
@@ -75,7 +83,7 @@ void Process::add_poller(Poller& poller) {
 void Process::remove_poller(Poller& poller) { std::ranges::replace(pollers_, &poller, nullptr); }
 
 void Process::request_poll() {
-  if (next_step_time_ > scheduler_.get_time() + kMaxWakeupDelay) {
+  if (next_step_time_ > std::max(scheduler_.get_time(), busy_end_time_) + kMaxWakeupDelay) {
     schedule_step(scheduler_.get_time());
   }
 }
@@ -181,6 +189,7 @@ void Process::flush() {
     if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {
       Socket& socket = *entry->second;
       const std::size_t queued_bytes = socket.queued_bytes;
+      charge_cpu_time(queued_bytes > 0 ? host_.cpu_costs.written_connection : 0s);
       network_.transmit_packets(entry->second);
       if (socket.queued_bytes < queued_bytes && std::exchange(socket.is_queue_observed, false)) {
         request_poll();
@@ -248,7 +257,7 @@ std::vector<std::shared_ptr<Socket>> Process::list_sockets() const {
 }
 
 void Process::schedule_step(SimulatedTime time) {
-  time = std::max(time, scheduler_.get_time()) +
+  time = std::max({time, scheduler_.get_time(), busy_end_time_}) +
          random_.draw_duration(kMinWakeupDelay, kMaxWakeupDelay);
   if (time < next_step_time_) {
     next_step_time_ = time;
@@ -261,21 +270,48 @@ void Process::schedule_step(SimulatedTime time) {
   }
 }
 
+void Process::charge_cpu_time(Duration duration) {
+  if (duration > 0s) {
+    busy_end_time_ = std::max(busy_end_time_, scheduler_.get_time()) + duration;
+    host_.cpu_time += duration;
+    host_.get_clock().add_cpu_time(duration);
+  }
+}
+
+void Process::charge_handshake(const Socket& socket) {
+  const Host& peer = *socket.peer->host;
+  const bool is_peer_local =
+      is_local_address(peer.get_address()) ||
+      (peer.process_ != nullptr && peer.process_->is_local_address(host_.get_address()));
+  charge_cpu_time(is_peer_local ? 0s : host_.cpu_costs.handshake);
+}
+
 void Process::run_step() {
   next_step_time_ = SimulatedTime::max();
   if (host_.is_paused()) {
     return;
   }
+  if (scheduler_.get_time() < busy_end_time_) {
+    return schedule_step(busy_end_time_);
+  }
   run_guarded([this] {
-    check_busy_loop(!readable_sockets_.empty() || !tasks_.empty());
+    charge_cpu_time(host_.cpu_costs.step);
+    check_busy_loop(!readable_sockets_.empty() || !control_sockets_.empty() || !tasks_.empty());
     accept_connections();
     // epoll reports ready sockets in no specified order.
     std::vector<std::shared_ptr<Socket>> sockets = std::exchange(readable_sockets_, {});
     while (!sockets.empty()) {
       std::swap(random_.draw_element(sockets), sockets.back());
-      read_socket(sockets.back());
+      if (host_.cpu_costs.received_frame > 0s && has_control_input(*sockets.back())) {
+        if (std::ranges::count(control_sockets_, sockets.back()) == 0) {
+          control_sockets_.push_back(sockets.back());
+        }
+      } else {
+        read_socket(sockets.back());
+      }
       sockets.pop_back();
     }
+    read_control_sockets();
     for (const std::function<void()>& task : std::exchange(tasks_, {})) {
       task();
     }
@@ -321,6 +357,9 @@ std::optional<Principal> Process::authenticate_initiator(const Socket& socket) c
 
 void Process::accept_connections() {
   while (accept_handler_ != nullptr && !host_.backlog_.empty()) {
+    if (busy_end_time_ >= scheduler_.get_time() + kMaxBackgroundTime) {
+      return request_poll();
+    }
     const std::shared_ptr<Socket> socket = std::move(host_.backlog_.front());
     host_.backlog_.pop_front();
     if (!socket->received_packets.empty()) {  // The initiator has closed the connection.
@@ -328,6 +367,7 @@ void Process::accept_connections() {
       continue;
     }
     const ConnectionId connection_id = register_socket(socket, *accept_handler_);
+    charge_handshake(*socket);
     network_.accept_socket(socket);
     if (const std::optional<Principal> principal = authenticate_initiator(*socket)) {
       socket->principal = *principal;
@@ -392,6 +432,7 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
     Packet packet = network_.read_packet(*socket);
     switch (packet.kind) {
       case Packet::Kind::kAccepted:
+        charge_handshake(*socket);
         socket->is_established = true;
         flushable_connection_ids_.push_back(socket->connection_id);
         break;
@@ -400,6 +441,7 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
           scheduler_.trace_event(host_.get_name(), "from {}: {}", socket->peer->host->get_name(),
                                  describe_frame(packet.get_frame()));
         }
+        charge_cpu_time(host_.cpu_costs.received_frame);
         deliver_frame(*socket, packet);
         if (random_.draw_boolean(kShortReadProbability) && !socket->received_packets.empty()) {
           return notify_readable(socket);
@@ -414,6 +456,16 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
         socket->handler->handle_close(socket->connection_id, packet.close_reason);
         break;
     }
+  }
+}
+
+void Process::read_control_sockets() {
+  const Duration max_cpu_time = host_.cpu_time + kMaxBackgroundTime;
+  for (; !control_sockets_.empty(); control_sockets_.pop_front()) {
+    if (host_.cpu_time >= max_cpu_time) {
+      return request_poll();
+    }
+    read_socket(control_sockets_.front());
   }
 }
 

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -60,7 +61,10 @@ class Process : public Runtime {
   void request_poll() override;
   void set_accept_handler(ConnectionHandler& handler) override;
   Time get_backlog_deadline() override { return {}; }  // A handshake takes no step.
-  bool has_handshake_backlog() override { return host_.has_handshake_backlog; }
+  bool has_handshake_backlog() override {
+    return host_.has_handshake_backlog || !host_.backlog_.empty();
+  }
+  bool has_unread_control_input() override { return !control_sockets_.empty(); }
   void set_key_ring(const KeyRing& key_ring) override;
   std::vector<ConnectionId> find_accepted_connections(
       const std::function<bool(ConnectionId, const Principal&)>& predicate) override;
@@ -97,10 +101,13 @@ class Process : public Runtime {
 
   void schedule_step(SimulatedTime time);
   void run_step();
+  void charge_cpu_time(Duration duration);
+  void charge_handshake(const Socket& socket);
   bool run_guarded(const std::function<void()>& action);
   void accept_connections();
   [[nodiscard]] std::optional<Principal> authenticate_initiator(const Socket& socket) const;
   void read_socket(const std::shared_ptr<Socket>& socket);
+  void read_control_sockets();
   [[nodiscard]] bool is_payload_observed(const Packet& packet) const;
   void report_payload_prefix(const Socket& socket, const Frame& frame, std::size_t prefix_bytes);
   bool pause_inside_payload(const Socket& socket);
@@ -119,6 +126,7 @@ class Process : public Runtime {
   bool is_terminated_ = false;
 
   SimulatedTime next_step_time_ = SimulatedTime::max();
+  SimulatedTime busy_end_time_{};  // See CpuCosts.
   SimulatedTime idle_period_start_time_{};
   std::uint64_t idle_step_count_ = 0;  // Steps without input since idle_period_start_time_.
 
@@ -129,6 +137,7 @@ class Process : public Runtime {
   ConnectionId last_connection_id_{};
   absl::flat_hash_map<ConnectionId, std::shared_ptr<Socket>> sockets_;
   std::vector<std::shared_ptr<Socket>> readable_sockets_;
+  std::deque<std::shared_ptr<Socket>> control_sockets_;  // Readable ones that wait for CPU time.
   std::vector<ConnectionId> flushable_connection_ids_;
   std::vector<BorrowedPayload> borrowed_payloads_;
 };

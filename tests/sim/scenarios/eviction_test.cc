@@ -276,9 +276,12 @@ TEST_F(FullFleet, EvictsNothingForAVolumeThatNoNodeCanHold) {
 TEST_F(FullFleet, EvictsForTheGrowthOfAVolume) {
   const VolumeId volume_id = create_as(small, {"named", {kMiB}}).value().volume_id;
   fill_with_caches(large);
+  const std::size_t previous_key_count = large.list_keys().size();
 
+  // The other tenant keeps as much as this one asks for, so only some placements allow 8 MiB.
   EXPECT_OK(
-      small.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 8 * kMiB}));
+      small.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.size_bytes = 5 * kMiB}));
+  EXPECT_LT(large.list_keys().size(), previous_key_count);
   EXPECT_TRUE(wait_until_settled());
 }
 

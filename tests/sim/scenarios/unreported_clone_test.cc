@@ -117,7 +117,7 @@ TEST_F(UnreportedClone, KeepsItsParentAlthoughItsNodesHadJustJoined) {
   parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
   const std::vector new_nodes = add_nodes_unannounced(&control::NodeCommand::has_view);
   ASSERT_TRUE(clone_parent_until(
-      [&] { return std::ranges::is_permutation(get_voters(clone_id), new_nodes); }, 1000));
+      [&] { return std::ranges::is_permutation(get_voters(clone_id), new_nodes); }, 10'000));
   ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
   network.set_frame_filter({});
 

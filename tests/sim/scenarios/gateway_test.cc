@@ -1,0 +1,324 @@
+// Root requests that go through the node on their client's machine, and the faults of that node.
+#include <set>
+
+#include "sim/scenarios/root_new_nodes.h"
+#include "sim/scenarios/tenant_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+struct GatewayScenario : TenantScenario {
+  explicit GatewayScenario(ClusterOptions options = {.node_count = 7}) : TenantScenario(options) {}
+
+  Caller add_local_client(Principal principal = Principal::make_node()) {
+    return {&cluster.add_client({.principal = std::move(principal), .colocated_node = &gateway})};
+  }
+
+  Caller add_local_token_holder(const std::string& tenant_name) {
+    return add_local_client(create_tenant(tenant_name).client->get_options().principal);
+  }
+
+  // Runs the simulation until `source` has sent a request that changes something, and applies
+  // `action` to that frame.
+  void wait_for_attempt(const Host& source, FrameAction action = FrameAction::kDeliver) {
+    bool is_sent = false;
+    filter_control_messages([&](const Host& sender, const Host&, const auto& envelope) {
+      const bool is_attempt = &sender == &source && envelope.request().has_attempt();
+      is_sent |= is_attempt;
+      return is_attempt ? action : FrameAction::kDeliver;
+    });
+    ASSERT_TRUE(cluster.wait_until([&] { return is_sent; }));
+    network.set_frame_filter({});
+  }
+
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  SimulatedNode& gateway = cluster.get_node(6);  // No root voter, and no seed.
+};
+
+class Gateways : public testing::Test, protected GatewayScenario {};
+
+TEST_F(Gateways, AreTheOnlyNodesThatTheirClientsContact) {
+  const Caller job = add_local_client();
+  std::set<const Host*> contacted_hosts;
+  filter_control_messages([&](const Host& source, const Host& destination, const auto&) {
+    if (&source == job.client) {
+      contacted_hosts.insert(&destination);
+    }
+    return FrameAction::kDeliver;
+  });
+
+  ASSERT_OK(create_as(job, {"volume", {kMiB}}));
+  cluster.advance_time(10s);
+  ASSERT_OK(job.call_root(&RootClient::delete_volume, "volume"));
+
+  EXPECT_THAT(contacted_hosts, testing::ElementsAre(&gateway));
+  network.set_frame_filter({});
+}
+
+TEST_F(Gateways, GiveATokenOnlyItsOwnRights) {
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  const Caller holder = add_local_token_holder("tenant");
+
+  EXPECT_ERROR(holder.call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
+  EXPECT_ERROR(holder.call_root(&RootClient::delete_volume_by_id, volume_id),
+               ErrorCode::kPermissionDenied);
+  EXPECT_ERROR(holder.call_root(&RootClient::drain_node, "node-5", true),
+               ErrorCode::kPermissionDenied);
+  ASSERT_OK(create_as(holder, {"own", {kMiB}}));
+  EXPECT_EQ(get_tenant("tenant").volume_count(), 1);
+}
+
+TEST_F(Gateways, GiveATokenOfThePreviousReleaseOnlyItsVolume) {
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  ASSERT_OK(create_volume("other"));
+  const Caller holder = add_local_client(Principal::make_volume_holder(volume_id));
+
+  EXPECT_OK(holder.call_root(&RootClient::find_volume, "volume"));
+  EXPECT_ERROR(holder.call_root(&RootClient::find_volume, "other"), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(Gateways, CannotBeImitatedByAToken) {
+  ASSERT_OK(create_volume("volume"));
+  Caller holder = create_tenant("tenant");
+  struct Counter final : ConnectionHandler {
+    void handle_frame(ConnectionId, const Frame&) override { ++frame_count; }
+    void handle_close(ConnectionId, CloseReason) override {}
+    int frame_count = 0;
+  } counter;
+  control::Envelope envelope;
+  envelope.mutable_caller()->set_caller_id(1);
+  envelope.mutable_caller()->mutable_cluster_secret();
+  envelope.mutable_request()->set_inspect_volume_name("volume");
+
+  holder.client->post_task([&] {
+    Runtime& runtime = holder.client->get_runtime();
+    send_envelope(runtime, runtime.connect(leader.get_address(), counter), envelope);
+  });
+  cluster.advance_time(1s);
+
+  EXPECT_EQ(counter.frame_count, 0);
+  holder.client->restart_client();
+}
+
+TEST_F(Gateways, StartNoRequestOfATokenThatWasRevokedMeanwhile) {
+  const Caller holder = add_local_token_holder("tenant");
+  const auto creation =
+      holder.client->call_root(&RootClient::create_volume, CreateVolumeOptions{"late", {kMiB}});
+  wait_for_attempt(gateway, FrameAction::kHold);
+  const auto revocation =
+      cluster.get_operator_client().call_root(&RootClient::revoke_token, holder.get_token_id());
+  cluster.advance_time(100ms);
+
+  network.release_held_frames();
+
+  ASSERT_OK(revocation.wait_for_result());
+  EXPECT_FALSE(creation.wait_for_result());
+  EXPECT_EQ(get_tenant("tenant").volume_count(), 0);
+}
+
+TEST_F(Gateways, ReportARootWithoutAMajorityAsNoQuorum) {
+  const Caller job = add_local_client();
+  ASSERT_OK(create_as(job, {"first", {kMiB}}));
+  for (SimulatedNode* voter : get_voters(get_root_id())) {
+    voter->pause_host();
+  }
+
+  EXPECT_ERROR(create_as(add_local_client(), {"second", {kMiB}}), ErrorCode::kNoQuorum);
+
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.resume_host();
+  }
+}
+
+TEST(LocalNode, OfAnotherClusterWithTheSameSecretIsNoGateway) {
+  NewNodes fleet(6);
+  ASSERT_OK(fleet.add_client(0, 3).call_root(&RootClient::init_cluster).wait_for_result());
+  ASSERT_OK(fleet.add_client(3, 6).call_root(&RootClient::init_cluster).wait_for_result());
+  const Caller job{&fleet.cluster.add_client(
+      {.root_client = {{fleet.nodes[0].get_address()}}, .colocated_node = &fleet.nodes[5]})};
+
+  ASSERT_OK(job.call_root(&RootClient::create_volume, CreateVolumeOptions{"volume", {kMiB}}));
+
+  EXPECT_THAT(Caller{&fleet.add_client(0, 3)}.list_volume_names(), testing::ElementsAre("volume"));
+  EXPECT_THAT(Caller{&fleet.add_client(3, 6)}.list_volume_names(), testing::IsEmpty());
+}
+
+enum class GatewayFault : std::uint8_t {
+  kCrashDaemon,
+  kStopDaemon,
+  kKillAnchor,
+  kPause,
+  kFreeze,
+  kCutFromLeader,
+  kCutFromAllNodes,
+};
+
+class GatewayFaults : public testing::TestWithParam<GatewayFault>, protected GatewayScenario {
+ protected:
+  void inject_fault() {
+    switch (GetParam()) {
+      case GatewayFault::kCrashDaemon:
+        return gateway.crash_daemon();
+      case GatewayFault::kStopDaemon:
+        return gateway.stop_daemon();
+      case GatewayFault::kKillAnchor:
+        return gateway.kill_anchor();
+      case GatewayFault::kPause:
+        return gateway.pause_host();
+      case GatewayFault::kFreeze:
+        return gateway.pause_host(ClockMode::kFrozen);
+      case GatewayFault::kCutFromLeader:
+        return network.partition_hosts(gateway, leader);
+      case GatewayFault::kCutFromAllNodes:
+        for (const SimulatedNode& node : cluster.get_nodes()) {
+          network.partition_hosts(gateway, node);
+        }
+    }
+  }
+
+  void end_fault() {
+    network.heal_partitions();
+    gateway.resume_host();
+    gateway.start_daemon();
+    cluster.advance_time(1s);
+  }
+
+  // The fault starts when `sender` has sent the creation.
+  void check_creation(const Host& sender) {
+    const auto creation = job.client->call_root(&RootClient::create_volume,
+                                                CreateVolumeOptions{"volume", {kMiB}, "node-5"});
+    wait_for_attempt(sender);
+    inject_fault();
+
+    ASSERT_TRUE(cluster.wait_until([&] { return creation.is_ready(); }, 3s));
+    ASSERT_OK(creation.wait_for_result());
+    EXPECT_TRUE(creation.wait_for_result()->is_created);
+    EXPECT_THAT(job.list_volume_names(), testing::ElementsAre("volume"));
+    end_fault();
+  }
+
+  Caller job = add_local_token_holder("tenant");
+};
+
+TEST_P(GatewayFaults, DelayACreationThatIsNotForwardedYet) { check_creation(*job.client); }
+
+TEST_P(GatewayFaults, DelayACreationThatIsForwarded) { check_creation(gateway); }
+
+TEST_P(GatewayFaults, DelayANewJob) {
+  inject_fault();
+  const SimulatedTime start_time = cluster.get_time();
+
+  EXPECT_OK(create_as(job, {"volume", {kMiB}, "node-5"}));
+
+  EXPECT_LT(cluster.get_time() - start_time, 3s);
+  end_fault();
+}
+
+TEST_P(GatewayFaults, LetNoLateAttemptUndoALaterChange) {
+  const VolumeId volume_id = create_as(job, {"volume", {kMiB}, "node-5"}).value().volume_id;
+  ASSERT_OK(call_root(&RootClient::drain_node, gateway.get_name(), true));
+  ASSERT_TRUE(
+      cluster.poll_until([&] { return get_node_summary(gateway).replica_count() == 0; }, 10s));
+  const auto update =
+      job.client->call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 1h});
+  wait_for_attempt(*job.client);
+  inject_fault();
+  ASSERT_OK(update.wait_for_result());
+  ASSERT_OK(job.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 0s}));
+
+  end_fault();
+
+  EXPECT_EQ(job.call_root(&RootClient::get_volume_info, "volume").value().ttl_ns(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, GatewayFaults,
+                         testing::Values(GatewayFault::kCrashDaemon, GatewayFault::kStopDaemon,
+                                         GatewayFault::kKillAnchor, GatewayFault::kPause,
+                                         GatewayFault::kFreeze, GatewayFault::kCutFromLeader,
+                                         GatewayFault::kCutFromAllNodes));
+
+class BusyLeader : public testing::Test, protected GatewayScenario {
+ protected:
+  BusyLeader()
+      : GatewayScenario({.node_count = 10, .control_tuning = {.busy_answers_per_second = 1}}) {
+    look_up_repeatedly();
+    cluster.advance_time(2s);
+  }
+
+  void look_up_repeatedly() {
+    other_client.post_task(
+        [this] {
+          other_client.get_root_client().find_volume("absent",
+                                                     [this](const auto&) { look_up_repeatedly(); });
+        },
+        100ms);
+  }
+
+  VolumeId create_and_retire(const std::string& name, Duration ttl = {}) {
+    const VolumeId volume_id =
+        create_as(job, {name, {kMiB, ttl}, gateway.get_name()}).value().volume_id;
+    EXPECT_OK(write_and_release(volume_id, "contents", ReleaseAction::kRetire));
+    return volume_id;
+  }
+
+  SimulatedClient& other_client = cluster.add_client({.colocated_node = &cluster.get_node(9)});
+  Caller job = add_local_client();
+};
+
+TEST_F(BusyLeader, GetsAboutOneReportForEachNewReplica) {
+  constexpr int kJobCount = 50;
+  int report_count = 0;
+  filter_control_messages([&](const Host&, const Host&, const control::Envelope& envelope) {
+    report_count += envelope.has_report() && !envelope.report().is_heartbeat() ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+
+  for (int index = 0; index < kJobCount; ++index) {
+    ASSERT_OK(job.call_root(&RootClient::delete_volume_by_id, create_and_retire("volume")));
+    cluster.advance_time(50ms);
+  }
+  cluster.advance_time(3s);
+
+  network.set_frame_filter({});
+  // One more comes with the deletion's request. A leader that is not busy gets over 7 for each job.
+  EXPECT_LE(report_count, kJobCount * 5);
+  EXPECT_TRUE(wait_until_settled(0s));
+}
+
+TEST_F(BusyLeader, LearnsOfAVolumesLeaderWithinAHeartbeat) {
+  ASSERT_OK(create_as(job, {"volume", {kMiB}}));
+
+  cluster.advance_time(1300ms);
+
+  EXPECT_EQ(get_status().healthy_volume_count(), 1);
+}
+
+TEST_F(BusyLeader, GivesANewVolumeTheNameOfARetiredOne) {
+  create_and_retire("volume", 1h);
+
+  EXPECT_OK(create_as(job, {"volume", {kMiB}}));
+}
+
+TEST_F(BusyLeader, AnswersOnlyDeletionsThatNoRecoveryUndoes) {
+  const std::vector<SimulatedNode*> root_voters = get_voters(get_root_id());
+  VolumeId volume_id{};
+  const auto has_replica = [&](const SimulatedNode* node) {
+    return node->get_status(volume_id).has_value();
+  };
+  do {
+    volume_id = create_and_retire(fmt::format("volume{}", get_value(volume_id)));
+  } while (std::ranges::any_of(root_voters, has_replica));
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.command().has_delete_replica() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  ASSERT_OK(job.call_root(&RootClient::delete_volume_by_id, volume_id));
+  std::ranges::for_each(root_voters, &SimulatedNode::replace_anchor);
+  network.set_frame_filter({});
+
+  root_epoch = job.call_root(&RootClient::recover_root).value();
+
+  EXPECT_ERROR(job.call_root(&RootClient::locate_volume, volume_id), ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
