@@ -31,8 +31,8 @@ Flattener::Flattener(VolumeChannel& channel, JournalWriter& writer, const Flatte
 
 bool Flattener::exceeds_bounds(std::uint64_t factor) const {
   const TreeSize& size = writer_.get_tree().get_named_size();
-  const std::uint64_t dead_bytes =
-      layer_bytes_ - std::min(layer_bytes_, size.inherited_page_count * kPageSize);
+  const std::uint64_t needed_bytes = size.inherited_page_count * kPageSize + size.metadata_bytes;
+  const std::uint64_t dead_bytes = layer_bytes_ - std::min(layer_bytes_, needed_bytes);
   const std::uint64_t live_bytes = size.page_count * kPageSize + size.metadata_bytes;
   return channel_.get_layers().size() > factor * bounds_.layer_count ||
          dead_bytes > factor * std::max(live_bytes, bounds_.min_dead_bytes);

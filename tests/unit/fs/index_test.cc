@@ -205,6 +205,26 @@ TEST_F(Index, VersionIsPublishedWithoutOneIfItsBaseIsUnreadable) {
   EXPECT_FALSE(reader.file_system.get_tree().is_whole());
 }
 
+TEST_F(Index, MetadataOfALayerIsNoDeadData) {
+  const auto layer = std::make_shared<MemoryVolume>(16 * kMiB);
+  {
+    TestMount writer(*layer, true, {.mode = WriterMode::kAsync});
+    for (int file = 0; file < kFileCount; ++file) {
+      ASSERT_TRUE(writer.create(make_name(file)));
+    }
+    ASSERT_TRUE(
+        writer.wait_for<Result<void>>([&](auto done) { writer.file_system.write_index(done); }));
+  }
+  const std::shared_ptr<MemoryVolume> clone = MemoryVolume::create_clone(layer);
+  FileSystemOptions options = kWriterOptions;
+  options.flattening_bounds = {.min_dead_bytes = 0, .start_delay = 0s};
+  TestMount writer(*clone, true, options);
+  ASSERT_TRUE(writer.create("new"));
+  writer.file_system.poll();
+  clone->run_until_idle();
+  EXPECT_FALSE(writer.file_system.get_tree().is_whole());
+}
+
 // The volume itself checks that it is never overfull.
 TEST_F(Index, FullCloneLoadsTheTreeForItsCheckpoint) {
   const TreeSize size = TestMount(*parent, false).file_system.get_tree().get_named_size();
