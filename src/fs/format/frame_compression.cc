@@ -24,8 +24,9 @@ struct Compressor {
 
 }  // namespace
 
+// With uninitialized buffers, the size of ISA-L's output differed by 15% between runs.
 std::vector<std::byte> compress_block(Bytes block) {
-  const auto compressor = std::make_unique_for_overwrite<Compressor>();
+  const auto compressor = std::make_unique<Compressor>();
   isal_zstream& stream = compressor->stream;
   isal_deflate_stateless_init(&stream);
   stream.level = 1;

@@ -113,6 +113,38 @@ TEST_F(Index, WalkReadsAheadAndKeepsFewInodes) {
   EXPECT_TRUE(reader.file_system.get_known_status(first_id));
 }
 
+TEST_F(Index, WalkKeepsTheInodesThatHaveChanged) {
+  const std::shared_ptr<MemoryVolume> clone = MemoryVolume::create_clone(parent);
+  TestMount writer(*clone, true, kWriterOptions);
+  const InodeId inode_id = look_up_file(writer, 0, 0)->inode_id;
+  ASSERT_TRUE(writer.write(inode_id, 8, " changed"));
+  ASSERT_TRUE(writer.create("new"));
+  ASSERT_TRUE(writer.unlink("new"));
+  EXPECT_EQ(walk_tree(writer), kDirectoryCount * kFileCount);
+  EXPECT_EQ(writer.read(inode_id), make_name(0) + " changed");
+}
+
+TEST_F(Index, ListedNamesNeedNoFurtherRead) {
+  TestMount reader(*parent, false, {.reads_index = true});
+  const InodeId directory_id = reader.look_up(make_name(7))->inode_id;
+  const std::vector<DirectoryEntry> entries = reader.list(directory_id, /*cookie=*/0, 25);
+  parent->is_paused = true;
+  for (const DirectoryEntry& entry : entries) {
+    EXPECT_TRUE(look_up_inode(reader.file_system.get_tree(), {directory_id, entry.name}));
+  }
+}
+
+TEST_F(Index, NextChangeOfItsWriterDiscardsIt) {
+  const std::shared_ptr<MemoryVolume> clone = MemoryVolume::create_clone(parent);
+  TestMount writer(*clone, true, {.reads_index = true});
+  ASSERT_TRUE(writer.create("first"));
+  ASSERT_TRUE(
+      writer.wait_for<Result<void>>([&](auto done) { writer.file_system.write_index(done); }));
+  EXPECT_TRUE(clone->get_pages().contains({get_index_stream(*clone), 0}));
+  ASSERT_TRUE(writer.create("second"));
+  EXPECT_FALSE(clone->get_pages().contains({get_index_stream(*clone), 0}));
+}
+
 TEST_F(Index, MissDoesNotDelayOtherCalls) {
   const std::shared_ptr<MemoryVolume> clone = MemoryVolume::create_clone(parent);
   TestMount writer(*clone, true, kWriterOptions);
@@ -210,7 +242,7 @@ TEST_F(Index, MetadataOfALayerIsNoDeadData) {
   {
     TestMount writer(*layer, true, {.mode = WriterMode::kAsync});
     for (int file = 0; file < kFileCount; ++file) {
-      ASSERT_TRUE(writer.create(make_name(file)));
+      ASSERT_TRUE(writer.create(make_name(file) + std::string(100, 'n')));
     }
     ASSERT_TRUE(
         writer.wait_for<Result<void>>([&](auto done) { writer.file_system.write_index(done); }));
