@@ -45,6 +45,12 @@ bool has_matching_entry(const std::filesystem::path& directory, Predicate predic
   return false;
 }
 
+bool has_mapping_on_device(const std::filesystem::path& process_directory, dev_t device) {
+  return find_line(process_directory / "maps", 3,
+                   fmt::format("{:02x}:{:02x}", major(device), minor(device)))
+      .has_value();
+}
+
 bool is_used_by_process(const std::filesystem::path& process_directory, dev_t device) {
   const auto is_on_device = [device](const std::filesystem::path& link) {
     return read_device(AT_FDCWD, link.c_str()) == device;
@@ -52,8 +58,7 @@ bool is_used_by_process(const std::filesystem::path& process_directory, dev_t de
   return is_on_device(process_directory / "cwd") ||
          has_matching_entry(process_directory / "fd", is_on_device) ||
          find_mount_table_line(process_directory, device) ||
-         find_line(process_directory / "maps", 3,
-                   fmt::format("{:02x}:{:02x}", major(device), minor(device)));
+         has_mapping_on_device(process_directory, device);
 }
 
 }  // namespace
@@ -92,7 +97,8 @@ bool has_writable_file(const std::filesystem::path& process_directory, dev_t dev
            makedev(status->stx_dev_major, status->stx_dev_minor) == device;
   };
   return has_matching_entry(process_directory / "fd", is_writable_file) ||
-         has_matching_entry(process_directory / "map_files", is_writable_file);
+         (has_mapping_on_device(process_directory, device) &&
+          has_matching_entry(process_directory / "map_files", is_writable_file));
 }
 
 bool has_any_process_writable_file(dev_t device) {

@@ -75,7 +75,7 @@ class Job:
         flag = "no-save" if self.kind == "cache" else "ro"
         mount = (self.source_option, f"{self.name}:{self.directory}:{flag}")
         result = self.cluster.run("run", *mount, "--", "sh", "-c", "cat $0/*", self.directory)
-        assert result.stdout == expected_contents
+        assert result.stdout == expected_contents, (self.kind, self.log_path.read_text())
 
     def assert_incomplete(self, expected_message):
         exit_code, log = self.process.wait(60), self.log_path.read_text()

@@ -38,8 +38,6 @@ void OpenGate::allow_opens() {
   }
 }
 
-bool OpenGate::has_recent_open() const { return read_boot_clock() - last_open_time_ < 10ms; }
-
 FileDescriptor OpenGate::take_descriptor() {
   if (group_.is_valid()) {
     loop_.unwatch_descriptor(group_.get());

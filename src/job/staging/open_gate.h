@@ -15,8 +15,8 @@ class OpenGate {
   explicit OpenGate(EventLoop& loop) : loop_(loop) {}
   ~OpenGate() { take_descriptor(); }
 
-  // Returns whether an open() was allowed so recently that /proc may not show its file yet.
-  [[nodiscard]] bool has_recent_open() const;
+  // Returns whether an open() was allowed so late that /proc may not have shown its file at `time`.
+  [[nodiscard]] bool has_open_since(Time time) const { return time - last_open_time_ < 10ms; }
   // Its close allows all opens, and then waits for a grace period of the kernel.
   FileDescriptor take_descriptor();
 

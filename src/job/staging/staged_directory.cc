@@ -15,6 +15,8 @@ namespace {
 
 // A job creates at most a few thousand files in this time, far fewer than the spare inodes.
 constexpr Duration kStagingPollInterval = 10ms;
+// A descendant counts as idle only after twice this time.
+constexpr Duration kMaxSearchInterval = 250ms;
 constexpr Duration kFreezeTimeout = 30s;
 
 bool has_reached_limit(TmpfsCounts usage, TmpfsCounts limits) {
@@ -145,10 +147,16 @@ DirectoryActivity StagedDirectory::get_activity() const {
     monitor_.watch_writes(mount_->get_root());
     open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
   }
+  // A search can take milliseconds, and behind the gate only an open or a close changes its result.
   // A file that is closed during the search is then among the changes.
-  activity_.has_writable_files = find_writable_file();
+  const Time now = read_boot_clock();
+  if (!open_gate_ || open_gate_->has_open_since(search_time_) ||
+      activity_.last_change_time >= search_time_ || now - search_time_ >= kMaxSearchInterval) {
+    search_time_ = now;
+    activity_.has_writable_files = find_writable_file();
+  }
   read_changes(is_first_call ? poll_time_ : read_boot_clock());
-  activity_.has_pending_request = open_gate_ && open_gate_->has_recent_open();
+  activity_.has_pending_request = open_gate_ && open_gate_->has_open_since(now);
   is_activity_current_ = open_gate_ != nullptr;
   return activity_;
 }

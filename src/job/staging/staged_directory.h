@@ -61,6 +61,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   mutable ChangeMonitor monitor_;
   mutable DirectoryActivity activity_;
   mutable pid_t last_writer_id_ = -1;
+  mutable Time search_time_;  // Of the last find_writable_file().
   mutable bool is_watching_writes_ = false;
   mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit until the freeze.
   mutable bool is_activity_current_ = false;     // The loop has not run since it was read.
