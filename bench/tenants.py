@@ -43,13 +43,13 @@ class TenantCluster:
     def run_job(self, script: str, suffix: str) -> str:
         mount_point = self.directory / "mount"
         return run_command(self.program, "--config", self.job_config_path, "run", "--size", "64MiB",
-                           "--cache", f"key:{mount_point}{suffix}", "--",
+                           "--cache", f"key:{mount_point}:required{suffix}", "--",
                            "bash", "-ec", script, mount_point)
 
     def measure_start_ms(self) -> float:
         """Time a job from its start until its command has read its cache."""
         start_time = time.time()
-        output = self.run_job('read line <$0/file; echo "${EPOCHREALTIME/,/.}"', ":no-save")
+        output = self.run_job('read line <$0/file; echo "${EPOCHREALTIME/,/.}"', ",no-save")
         return (float(output) - start_time) * 1e3
 
     def start_driver(self, config_path: Path, *arguments: object) -> subprocess.Popen[str]:

@@ -145,10 +145,15 @@ struct ControlTuning {
   // creation takes 0.4 s at that round trip.
   static constexpr Duration kTargetRequestTime = 750ms;
   static constexpr std::size_t kMaxActiveListings = 2;
-  // In a cluster with several tenants, one of them starts at most one request in this interval, on
-  // average over the second time. Turns alone would leave every event loop busy with a flood, which
-  // made the jobs of other tenants start 4 times later (journal/design/tenant-fairness.md).
-  static constexpr Duration kTenantRequestInterval = 500us;
+  // While another tenant has made a request within the first time, a tenant has a maximum rate of
+  // requests, on average over the second time. Turns alone would leave every event loop busy with a
+  // flood, which made the jobs of other tenants start 4 times later
+  // (journal/design/tenant-fairness.md). The nodes bound that rate in a small cluster, and the
+  // leader in a large one.
+  static constexpr std::size_t kTenantRequestsPerNodeSecond = 24;
+  static constexpr std::size_t kMinTenantRequestsPerSecond = 2000;
+  static constexpr std::size_t kMaxTenantRequestsPerSecond = 6000;
+  static constexpr Duration kTenantContentionTime = 10min;
   static constexpr Duration kTenantBurstTime = 8ms;
   // A queue refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
   static constexpr std::size_t kMaxWaitingRequestsPerTenant = 4096;

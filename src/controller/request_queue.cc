@@ -13,6 +13,10 @@ void RequestQueue::add_request(Entry entry) {
   const Time position_time = get_queue_position(entry.request, context_.runtime.get_time());
   queue_.add_request(tenant_id, get_caller_key(origin), position_time, std::move(entry));
   ++queue_.find_tenant(tenant_id)->state.request_counts[origin.connection_id];
+  if (std::exchange(last_tenant_id_, tenant_id) != tenant_id) {
+    contention_end_time_ = last_request_time_ + ControlTuning::kTenantContentionTime;
+  }
+  last_request_time_ = context_.runtime.get_time();
   context_.runtime.request_poll();
   schedule_notices();
 }
@@ -21,13 +25,20 @@ std::size_t RequestQueue::get_share(std::size_t total_count) const {
   return std::max<std::size_t>(total_count / queue_.get_tenant_count(), 1);
 }
 
+Duration RequestQueue::get_tenant_request_interval() const {
+  const std::size_t rate = std::clamp<std::size_t>(
+      ControlTuning::kTenantRequestsPerNodeSecond * context_.state.get_node_counts().total_count,
+      ControlTuning::kMinTenantRequestsPerSecond, ControlTuning::kMaxTenantRequestsPerSecond);
+  return Duration(1s) / static_cast<std::int64_t>(rate);
+}
+
 bool RequestQueue::has_rate_left(const TenantState& state) {
-  if (state.next_start_time <= context_.runtime.get_time() ||
-      context_.state.get_tenants().get_tenants_by_name().size() == 1) {
+  if (const Time now = context_.runtime.get_time();
+      state.next_start_time <= now || contention_end_time_ <= now) {
     return true;
   }
   if (!context_.timers.is_pending(rate_timer_)) {
-    rate_timer_ = context_.timers.schedule(ControlTuning::kTenantRequestInterval,
+    rate_timer_ = context_.timers.schedule(ControlTuning::kTenantBurstTime / 8,
                                            [this] { context_.runtime.request_poll(); });
   }
   return false;
@@ -49,7 +60,7 @@ std::optional<RequestQueue::Entry> RequestQueue::take_request() {
     const Time now = context_.runtime.get_time();
     Time& next_start_time = queue_.find_tenant(tenant_id)->state.next_start_time;
     next_start_time = std::clamp(next_start_time, now - ControlTuning::kTenantBurstTime, now) +
-                      ControlTuning::kTenantRequestInterval;
+                      get_tenant_request_interval();
     // Only a faulty client repeats the id of an open request, which then has one answer for both.
     if (const auto previous = active_requests_.find(entry->origin);
         previous != active_requests_.end()) {

@@ -1,8 +1,8 @@
 // Admission control for one class of requests to the root leader. A window of them is in progress,
 // and the others wait in the order of FairRequestQueue. The tenants with requests share the window
 // equally. The only request of a direct connection needs no space in the window, because such jobs
-// are limited by their handshakes. In a cluster with several tenants, each also has a maximum rate.
-// Not thread-safe.
+// are limited by their handshakes. While several tenants use the cluster, each also has a maximum
+// rate. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -56,7 +56,7 @@ class RequestQueue {
   struct TenantState {
     // Of the requests that wait or are in progress, by their connection. No count is 0.
     std::map<ConnectionId, std::size_t> request_counts;
-    Time next_start_time = Time::min();  // See ControlTuning::kTenantRequestInterval.
+    Time next_start_time = Time::min();  // See ControlTuning::kTenantContentionTime.
   };
 
   using Queue = FairRequestQueue<Entry, TenantState>;
@@ -64,6 +64,7 @@ class RequestQueue {
 
   // Returns one tenant's part of `total_count`, which is at least 1.
   [[nodiscard]] std::size_t get_share(std::size_t total_count) const;
+  [[nodiscard]] Duration get_tenant_request_interval() const;
   // Returns whether the tenant's rate allows another request, and otherwise polls once it does.
   bool has_rate_left(const TenantState& state);
   void decrement_request_count(TenantId tenant_id, ConnectionId connection_id);
@@ -78,6 +79,9 @@ class RequestQueue {
   std::size_t window_;
   Queue queue_;
   ActiveRequests active_requests_;
+  std::optional<TenantId> last_tenant_id_;  // Of the latest request.
+  Time last_request_time_ = Time::min();
+  Time contention_end_time_ = Time::min();
   TimerId notice_timer_;
   TimerId rate_timer_;
 };

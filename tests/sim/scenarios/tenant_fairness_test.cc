@@ -50,6 +50,22 @@ TEST_F(RootQueueFairness, GivesATenantWithOneConnectionAsMuchAsOneWithMany) {
   EXPECT_GT(flood_answer_count, other_answer_count * 8 / 10);
 }
 
+TEST_F(RootQueueFairness, LimitsATenantsRateOnlyWhileAnotherUsesTheCluster) {
+  constexpr std::size_t kMaxCount = ControlTuning::kMinTenantRequestsPerSecond / 4;
+  const auto count_answers = [&] {
+    flood_answer_count = 0;
+    cluster.advance_time(250ms);
+    return flood_answer_count;
+  };
+  ASSERT_OK(call_root(&RootClient::create_tenant, "idle", std::nullopt));
+  start_requests("flood", 1, 16, flood_answer_count);
+  EXPECT_GT(count_answers(), 2 * kMaxCount);
+
+  ASSERT_OK(create_as(add_token_holder("idle"), {"volume", {kMiB}}));
+
+  EXPECT_LT(count_answers(), kMaxCount * 11 / 10);
+}
+
 TEST_F(RootQueueFairness, RefusesOnlyTheTenantWhoseQueueIsFull) {
   const Caller flood = create_tenant("flood");
   const Caller other = create_tenant("other");
