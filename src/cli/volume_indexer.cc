@@ -50,9 +50,10 @@ Result<void> write_index(ClientStack& stack, const std::shared_ptr<VolumeIo>& vo
   FileSystem file_system(volume, {.get_time = [&] { return stack.get_loop().get_time(); },
                                   .get_wall_time = [] { return Timestamp{std::time(nullptr)}; },
                                   .reads_index = true});
-  if (stack.wait_for_result<void>([&](auto callback) { file_system.load_metadata(callback); })) {
-    std::ignore =
-        stack.wait_for_result<void>([&](auto callback) { file_system.write_index(callback); });
+  if (stack.wait_for_result<void>(
+          [&](const auto& callback) { file_system.load_metadata(callback); })) {
+    std::ignore = stack.wait_for_result<void>(
+        [&](const auto& callback) { file_system.write_index(callback); });
   }
   return {};
 }

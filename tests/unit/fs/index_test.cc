@@ -125,6 +125,13 @@ TEST_F(Index, WalkKeepsTheInodesThatHaveChanged) {
 }
 
 TEST_F(Index, ListedNamesNeedNoFurtherRead) {
+  parent = pristine_parent->clone_pages();
+  {
+    TestMount writer(*parent, true, {.index_node_bytes = 256});  // Too many for the read-ahead.
+    ASSERT_TRUE(
+        writer.wait_for<Result<void>>([&](auto done) { writer.file_system.write_index(done); }));
+  }
+  parent->is_sealed = true;
   TestMount reader(*parent, false, {.reads_index = true});
   const InodeId directory_id = reader.look_up(make_name(7))->inode_id;
   const std::vector<DirectoryEntry> entries = reader.list(directory_id, /*cookie=*/0, 25);
