@@ -260,11 +260,13 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
     callback(status);
   } else if (!commit || commit->is_empty) {
     reply_when_confirmed(status, std::move(callback));
+  } else if (is_deferred(caller, options_.mode) && writer_->defer_changes()) {
+    callback(status);
   } else {
     Callback<void> completion =
         waiting_calls_.add_call(caller.thread_id, bind_result(status, std::move(callback)));
     if (is_deferred(caller, options_.mode)) {
-      writer_->defer_changes(std::move(completion));
+      writer_->await_buffer_space(std::move(completion));
       return;
     }
     if (commit->displaced_directory_id != 0) {

@@ -491,7 +491,7 @@ void JournalWriter::await_inode(const Inode& inode, Callback<void> callback) {
   pipeline_.await_batch(inode.version, std::move(callback));
 }
 
-void JournalWriter::defer_changes(Callback<void> callback) {
+bool JournalWriter::defer_changes() {
   deferred_sequence_ = pipeline_.get_last_sequence();
   if (deferral_end_time_ == kNever) {
     const Time now = channel_.get_time();
@@ -499,9 +499,15 @@ void JournalWriter::defer_changes(Callback<void> callback) {
     send_time_ =
         std::min(send_time_, now + (options_.is_private ? kMaxPrivateDeferral : kMaxDeferral));
   }
-  const std::size_t max_bytes =
-      options_.mode == WriterMode::kAsync ? options_.async_buffer_bytes : kMaxWriteBackBytes;
-  pipeline_.await_batch(pipeline_.find_excess_sequence(max_bytes), std::move(callback));
+  return pipeline_.get_unacknowledged_bytes() <= get_buffer_bytes();
+}
+
+void JournalWriter::await_buffer_space(Callback<void> callback) {
+  pipeline_.await_batch(pipeline_.find_excess_sequence(get_buffer_bytes()), std::move(callback));
+}
+
+std::size_t JournalWriter::get_buffer_bytes() const {
+  return options_.mode == WriterMode::kAsync ? options_.async_buffer_bytes : kMaxWriteBackBytes;
 }
 
 Time JournalWriter::poll() {

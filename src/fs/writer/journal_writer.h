@@ -53,9 +53,10 @@ class JournalWriter {
   void await_last_transaction(Callback<void> callback);
   // Like await_changes(), for the transactions up to the last one that changed `inode`.
   void await_inode(const Inode& inode, Callback<void> callback);
-  // Calls `callback` once the unacknowledged transactions fit into the buffer, which is normally at
-  // once. poll() sends the rest after a short delay.
-  void defer_changes(Callback<void> callback);
+  // Has poll() send the transactions so far after a short delay. Returns whether the unacknowledged
+  // ones fit into the buffer. The second function calls `callback` once they do.
+  [[nodiscard]] bool defer_changes();
+  void await_buffer_space(Callback<void> callback);
   [[nodiscard]] bool has_deferred_changes() const {
     return deferred_sequence_ > pipeline_.get_acknowledged_sequence();
   }
@@ -90,6 +91,7 @@ class JournalWriter {
   TreeSize get_used_size();
 
  private:
+  [[nodiscard]] std::size_t get_buffer_bytes() const;
   [[nodiscard]] SpaceBudget get_budget_after(const Transaction& transaction) const;
   // Without the pages that are in layers, and with all records.
   [[nodiscard]] SpaceBudget get_stored_budget_after(const Transaction& transaction) const;
