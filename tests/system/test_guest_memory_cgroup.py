@@ -87,6 +87,25 @@ def test_job_saves_a_mapped_file_larger_than_its_cgroup(cluster, limited_cluster
     assert first_bytes == bytes(page % 251 for page in range(FILE_BYTES // 4096))
 
 
+@pytest.mark.timeout(600)
+def test_job_publishes_a_mapped_file_larger_than_its_cgroup(cluster, limited_cluster):
+    directory = cluster.make_path("job")
+    limited_cluster.command_prefix += WITHOUT_CAPABILITIES
+    cluster.run("volume", "delete", "v")
+    process, log_path = limited_cluster.spawn(
+        "run", "--size", 2 * FILE_BYTES, "--output", f"output:{directory}", "--",
+        sys.executable, "-c", JOB, directory / "file",
+    )
+    try:
+        assert process.wait(timeout=200) == 0, log_path.read_text()
+    finally:
+        abort_mounts(directory)
+
+    with mount_volume(cluster, "output", "--read-only") as reader:
+        first_bytes = (reader.path / "file").read_bytes()[::4096]
+    assert first_bytes == bytes(page % 251 for page in range(FILE_BYTES // 4096))
+
+
 @pytest.mark.skipif(
     not Path("/proc/sys/fs/fuse/max_request_timeout").exists(), reason="needs Linux 6.15"
 )
