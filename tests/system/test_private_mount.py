@@ -237,3 +237,17 @@ def test_job_without_root_publishes_its_tree(cluster):
         assert header.with_name("xt_mark.h").stat().st_mode & 0o4000 != 0
         assert (published.path / "mapped").read_bytes() == b"m" * 10000
         assert sorted(os.listdir(published.path)) == ["headers", "mapped"]
+
+
+@pytest.mark.parametrize("drop_page", [
+    lambda file: os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED),
+    lambda file: file.truncate(3),
+], ids=["evicted", "truncated"])
+def test_append_completes_after_its_page_was_read_and_dropped(cluster, private, drop_page):
+    """The write then keeps that page locked, so no notification may wait for it."""
+    with open(private.path / "file", "a+b", buffering=0) as file:
+        file.write(b"head")
+        assert os.pread(file.fileno(), 4, 0) == b"head"
+        drop_page(file)
+        assert_completes(lambda: file.write(b"tail"))
+    assert read_published_file(cluster, private, "file").endswith(b"tail")
