@@ -96,6 +96,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Reconciliation: what counts as proof](design/reconciliation.md)
 - [The root group's records, and the cost of a root failover](design/root-records.md)
 - [Overload of the root leader](design/root-overload.md)
+- [Gateways, and what a job costs the root leader](design/gateway.md)
 - [A root failover in a large, busy fleet](design/root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](design/feature-level.md)
 - [The switch of a group to feature level 3, and the refusal of old releases](design/group-feature-level.md)

@@ -11,13 +11,12 @@ from harness.known_issues import mark_known_issue, run_disabled_test
 
 
 @pytest.mark.long_fault
-@mark_known_issue("a job fails after about a minute in the root leader's backlog of handshakes")
+@mark_known_issue("without gateways, a job fails after a minute in the backlog of handshakes")
 def test_job_behind_a_long_backlog():
     run_disabled_test("sim_test", "RootBacklog.DISABLED_FailsNoJobThatWaitsForOverAMinute")
 
 
 @pytest.mark.timeout(300)
-@mark_known_issue("a burst of new jobs that overloads the root leader can fail attaches")
 def test_burst_of_jobs_on_a_starved_root_leader(start_cluster, is_full_size, request):
     if not is_full_size:
         pytest.skip("needs --full-size")
