@@ -20,6 +20,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Extended attributes without a request for each write](design/extended-attributes.md)
 - [A reserve for metadata](design/metadata-reserve.md)
 - [Layering in the client, against a plain copy](design/layering.md)
+- [Metadata that is read on demand, and why small files are not packed](design/metadata-index.md)
 - [A running job published the files of a deleted cache again](bugs/deleted-cache-is-published-again.md)
 - [A recovered root freed the parent of a clone on nodes that had just joined](bugs/clone-on-uncounted-nodes.md)
 - [A copy from a node whose clock had jumped admitted a successor early](bugs/copied-grant-age-from-a-jumped-clock.md)

@@ -1,5 +1,7 @@
 # Layering in the client
 
+**Partly superseded.** The metadata is now [read on demand](metadata-index.md).
+
 ## Problem
 
 Each job of a cache needs a private, writable copy of a sealed version. With 1 GB in 50,000 files its command must start within 0.25 s, or 1 s beside
