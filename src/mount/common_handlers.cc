@@ -70,7 +70,7 @@ void reply_with_usage(const FuseRequest& request) {
 // This is the last request of umount(8), after which its caller may kill the mount.
 void handle_statfs(fuse_req_t handle, fuse_ino_t inode_id) {
   const FuseRequest request(handle);
-  if (inode_id == kRootInodeId) {
+  if (inode_id == kRootInodeId && !request.get_backend().options.is_private) {
     request.get_file_system().await_changes(
         [request](const Result<void>& /*result*/) { reply_with_usage(request); });
   } else {

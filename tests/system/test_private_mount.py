@@ -76,6 +76,7 @@ def test_no_change_waits_for_the_volume(cluster, private):
             file.write(b"data")
             os.fsync(file.fileno())
         (private.path / "temporary").rename(private.path / "file")
+        assert os.statvfs(private.path).f_bavail > 0
 
     with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
         assert_completes(change_files)

@@ -38,6 +38,7 @@ void truncate_file(const FuseRequest& request, InodeId inode_id, const Attribute
   const auto reply = [=, &mount](FuseRequest request, const FileStatus& status) {
     PrivateInode& inode = mount.inodes.get_inode(inode_id);
     inode.has_been_read = false;
+    inode.has_changed_size = true;
     inode.filled_pages.remove_range(
         {count_pages(round_up_to_page(status.size)), count_pages(kMaxFileBytes)});
     if (status.size > old_size) {

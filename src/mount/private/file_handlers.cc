@@ -15,6 +15,10 @@ namespace {
 // Returns 0 or an errno value. After ESTALE the kernel looks the path up again, and repeats the
 // open with new attributes.
 int check_open(PrivateMount& mount, InodeId inode_id, int open_flags) {
+  if (const PrivateInode& inode = mount.inodes.get_inode(inode_id);
+      inode.has_changed_size && inode.open_count == 0) {
+    mount.session->handle_queued_forgets();  // This request can have overtaken one.
+  }
   PrivateInode& inode = mount.inodes.get_inode(inode_id);
   if (std::exchange(inode.may_have_old_attributes, false)) {
     return ESTALE;

@@ -9,7 +9,7 @@ namespace ramvol {
 void PrivateInodes::remove_references(InodeId inode_id, std::uint64_t count) {
   PrivateInode& inode = get_inode(inode_id);
   inode.reference_count -= std::min(inode.reference_count, count);
-  inode.may_have_old_attributes = inode.reference_count > 0;
+  inode.may_have_old_attributes = inode.reference_count > 0 && inode.has_changed_size;
   erase_if_unused(inode_id, inode);
 }
 

@@ -63,7 +63,7 @@ struct PrivateInode {
   }
 
   void record_extension(pid_t thread_id) {
-    may_be_extending = true;
+    may_be_extending = has_changed_size = true;
     extending_thread_id = thread_id;
   }
 
@@ -79,12 +79,13 @@ struct PrivateInode {
   pid_t extending_thread_id = 0;            // Of the last call that raised the size.
   bool may_be_extending = false;            // That call may not have raised the kernel's size yet.
   bool may_be_preloaded = true;             // Until its first open or change of attributes.
-  bool has_been_read = false;               // Since the last change of the data.
-  bool has_lost_stores = false;             // The file was incomplete after its last write-back.
+  bool has_changed_size = false;
+  bool has_been_read = false;    // Since the last change of the data.
+  bool has_lost_stores = false;  // The file was incomplete after its last write-back.
   // A write-back has ended inside a page since the last write or fsync.
   bool has_last_page_write_back = false;
   // The kernel has evicted it while a reply with an entry was on its way. That reply creates it
-  // again, with attributes that can be older than the last change.
+  // again, with a size that can be older than the last change.
   bool may_have_old_attributes = false;
 
   // Of a directory.
