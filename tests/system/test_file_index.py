@@ -8,14 +8,16 @@ import pytest
 
 from harness.files import MIB, describe_tree, requires_root
 from harness.front_ends import mount_volume
+from harness.guest import requires_native_speed, scale_count
 from harness.releases import requires_releases, use_released_program
 from test_file_handles import encode_handle, open_handle
 
+FILE_COUNT = scale_count(2000)  # In each directory. A tenth of it still gets an index.
 # Each script builds on the tree of the one before it. The first makes it too large for one read.
 SCRIPTS = (
-    """for name in a b c d; do mkdir -p $name/sub; (cd $name; seq 3000 | xargs touch); done
+    f"""for name in a b c d; do mkdir -p $name/sub; (cd $name; seq {FILE_COUNT} | xargs touch); done
     echo first >a/1; echo linked >b/sub/file; ln b/sub/file d/link; ln -s a/1 symlink""",
-    "echo second >>a/1; mv b d/sub/moved; rm c/1*; mkdir e; mv a/2999 e/renamed",
+    "echo second >>a/1; mv b d/sub/moved; rm c/1*; mkdir e; mv a/99 e/renamed",
     "echo third >>d/link; rm -r c; mv d/sub e/sub; mv a/5 a/6; chmod 700 e/sub/moved",
 )
 
@@ -87,6 +89,7 @@ def create_sealed_volume(cluster, origin, script):
     return name
 
 
+@requires_native_speed
 @pytest.mark.parametrize("origin", ["cache", "run --seal", "volume seal", "volume import"])
 def test_memory_of_a_mount_does_not_grow_with_the_tree(cluster, origin):
     """The whole tree takes 20 MiB, because each name is long."""
