@@ -48,10 +48,11 @@ void JobCompletion::record_job_end() {
   end_time_ = read_boot_clock();
 }
 
-void JobCompletion::record_last_step() {
-  record_command_exit(0);
+void JobCompletion::record_last_step(Time request_time) {
+  exit_code_ = 0;
+  exit_time_ = request_time;
   record_descendant_exit();
-  end_time_ = exit_time_;
+  end_time_ = read_boot_clock();
 }
 
 bool JobCompletion::expects_output() const {

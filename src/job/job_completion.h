@@ -42,7 +42,8 @@ class JobCompletion {
   // Ends the wait for writers. An output that is to be sealed must not have one now or later.
   void record_job_end();
   // Replaces a command's exit and the job's end, once wait_for_step_writers() has succeeded.
-  void record_last_step();
+  // `request_time` counts as that exit, so a later ENOSPC forbids the publication.
+  void record_last_step(Time request_time);
 
   [[nodiscard]] bool has_command_succeeded() const { return exit_code_ == 0; }
   // Returns whether a wait can still lead to a complete output.

@@ -12,6 +12,7 @@
 #include "job/mounted_volumes.h"
 #include "job/step_publication.h"
 #include "job/unmount_socket.h"
+#include "net/boot_clock.h"
 
 namespace ramvol {
 namespace {
@@ -70,6 +71,7 @@ class MountService {
     if (request.is_private()) {
       RAMVOL_RETURN_IF_ERROR(
           start_listener(UnmountAction::kPublish, publish_listener_, is_publish_requested_));
+      RAMVOL_RETURN_IF_ERROR(volumes_->watch_mounts());
     }
     RAMVOL_RETURN_IF_ERROR(report_ready());
     while (true) {
@@ -78,7 +80,7 @@ class MountService {
         return {};
       }
       if (accept_publication()) {
-        return volumes_->check_operations();
+        return combine_results(volumes_->check_operations(), volumes_->check_visibility());
       }
     }
   }
@@ -89,6 +91,7 @@ class MountService {
 
   // Returns false, and leaves the directory mounted, if a process still writes there.
   bool accept_publication() {
+    first_request_time_ = std::min(first_request_time_, read_boot_clock());
     const std::vector<JobOutput> outputs = volumes_->list_outputs();
     for (const JobOutput& output : outputs) {
       const Result<void> result = wait_for_step_writers(volumes_->get_loop(), output,
@@ -105,7 +108,7 @@ class MountService {
     for (const JobOutput& output : outputs) {
       completion_.add_output(output);
     }
-    completion_.record_last_step();
+    completion_.record_last_step(first_request_time_);
     return true;
   }
 
@@ -113,6 +116,7 @@ class MountService {
   std::optional<UnmountListener> end_listener_;
   std::optional<UnmountListener> publish_listener_;  // Only of a private directory.
   JobCompletion completion_;
+  Time first_request_time_ = kNever;  // Of `unmount --publish`, which is repeated after kBusy.
   bool is_stop_requested_ = false;
   bool is_publish_requested_ = false;
 };

@@ -246,11 +246,14 @@ Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_a
       .mount = {get_loop(), *affinity_, request.options, volume.attachment, error_handler},
       .is_cancelled = [this] { return has_cancellation_; },
       .may_stage = request.may_stage};
-  if (request.is_job || request.is_private()) {
+  if (request.is_job) {
     context.path_walk_handler =
         std::bind_front(&MountTableWatcher::check_path_walk, &mount_table_watcher_);
     context.mount.options.needs_path_walks =
         std::bind_front(&MountTableWatcher::has_inner_mount, &mount_table_watcher_);
+  } else if (request.is_private()) {
+    // No step of a job descends from `ramvol mount`, so any process may remove an inner mount.
+    context.path_walk_handler = [](pid_t /*thread_id*/) {};
   }
   volume.mount = create_job_directory(std::move(context));
   if (const Result<void> result = volume.mount->prepare(); !result) {

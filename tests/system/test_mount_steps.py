@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from harness.programs import assert_error
+from harness.files import MIB, requires_root
+from harness.programs import assert_error, run_command
 from harness.waiting import wait_until
 
 # Root stages an output of the larger size in a tmpfs.
@@ -101,3 +102,43 @@ def test_publish_is_refused_while_a_script_keeps_appending(cluster, size):
 def test_publish_leaves_a_shared_volume_mounted(cluster, writer):
     assert_error(cluster.run("unmount", writer.path, "--publish", check=False), "invalid_argument")
     assert writer.path.is_mount()
+
+
+@requires_root
+@with_and_without_staging
+def test_publish_fails_if_an_inner_mount_has_taken_writes(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        (directory / "inner").mkdir()
+        run_command("mount", "-t", "tmpfs", "other", directory / "inner")
+        try:
+            (directory / "inner" / "a").write_text("lost")
+            result = cluster.run("unmount", directory, "--publish", check=False)
+        finally:
+            run_command("umount", "-l", directory / "inner", check=False)
+    assert result.returncode == 1 and b"did not reach" in result.stderr
+    assert cluster.run_json("volume", "list") == []
+
+
+@with_and_without_staging
+def test_step_can_publish_a_cache_inside_an_output_first(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        cluster.run("mount", "--cache", "main", directory / ".cache", "--size", "8MiB", "--detach")
+        (directory / ".cache" / "a").write_text("inner")
+        (directory / "a").write_text("outer")
+        cluster.run("unmount", directory / ".cache", "--publish")
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--cache", "main", "no-save") == "inner"
+    assert read_files(cluster, "--volume", "artifact", "ro") == "outer"
+
+
+@with_and_without_staging
+def test_publish_fails_if_a_writer_gets_enospc_after_the_first_request(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        with (directory / "a").open("wb", buffering=0) as file:
+            assert_error(cluster.run("unmount", directory, "--publish", check=False), "busy")
+            with pytest.raises(OSError, match="No space"):
+                while True:
+                    file.write(bytes(MIB))
+        result = cluster.run("unmount", directory, "--publish", check=False)
+    assert result.returncode == 1 and b"ENOSPC" in result.stderr
+    assert cluster.run_json("volume", "list") == []
