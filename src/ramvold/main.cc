@@ -14,7 +14,7 @@
 #include "ramvold/oom_score.h"
 #include "ramvold/poisoned_pages.h"
 #include "ramvold/populator_process.h"
-#include "ramvold/reclaimable_slab.h"
+#include "ramvold/slab_pool.h"
 
 namespace ramvol {
 namespace {
@@ -93,10 +93,12 @@ Result<void> run_daemon(AnchorClient& anchor) {
   install_poisoned_page_handler(**mapping, getppid());
   const auto loop = create_event_loop(*start, *holder, max_descriptors_in_flight);
   RAMVOL_RETURN_IF_ERROR(loop);
+  SlabPool slab_pool;
   const auto daemon = Daemon::open(
       **loop, (*mapping)->get_memory(),
       {.node = node,
-       .node_cache = {{.max_bytes = start->parameters.node_cache_bytes}, allocate_reclaimable_slab},
+       .node_cache = {{.max_bytes = start->parameters.node_cache_bytes},
+                      std::bind_front(&SlabPool::allocate_slab, &slab_pool)},
        .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
   RAMVOL_RETURN_IF_ERROR(daemon);
 
