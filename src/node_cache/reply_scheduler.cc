@@ -10,7 +10,8 @@ namespace ramvol {
 ReplyScheduler::Admission::~Admission() {
   const auto connection = scheduler_.connections_.find(connection_id_);
   scheduler_.open_chunk_count_ -= chunk_count_;
-  if ((connection->second.chunk_count -= chunk_count_) == 0) {
+  connection->second.chunk_count -= chunk_count_;
+  if (connection->second.chunk_count == 0) {
     scheduler_.connections_.erase(connection);
   }
 }

@@ -14,7 +14,7 @@ namespace ramvol::sim {
 // A slab whose bytes a test can change, as a memory error or the kernel's reclaim does.
 class ExposedSlab final : public SlabMemory {
  public:
-  explicit ExposedSlab(std::shared_ptr<std::deque<std::weak_ptr<std::string>>> slabs) {
+  explicit ExposedSlab(const std::shared_ptr<std::deque<std::weak_ptr<std::string>>>& slabs) {
     slabs->push_back(bytes_);
   }
 

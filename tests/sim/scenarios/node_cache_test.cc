@@ -79,6 +79,7 @@ TEST_F(NodeCaches, ReturnZerosForHolesAndAnyUnalignedRange) {
 TEST_F(NodeCaches, FetchSmallFilesInGroupsOnlyForAJobThatReadsMany) {
   constexpr Duration kRoundTripTime = 10ms;
   std::vector<Extent> files;
+  files.reserve(2000);
   for (std::uint64_t index = 0; index < 2000; ++index) {
     files.push_back({100 + index * 733 % 2000, 0, 1000});
   }
@@ -288,6 +289,7 @@ Duration measure_rebuild_time(std::uint64_t cache_bytes) {
   scenario.start_job_on_each_node();
   EXPECT_TRUE(scenario.wait_for_jobs());
   std::vector<Extent> extents;
+  extents.reserve(3);
   for (std::uint64_t index = 0; index < 3; ++index) {
     extents.push_back({0, index * kMiB, kMiB});
   }
@@ -335,6 +337,7 @@ TEST(NodeCacheSizes, ShrinkAsTheSegmentTakesMemory) {
   ASSERT_TRUE(scenario.wait_until_settled());
   ASSERT_EQ(scenario.get_counters(node).evicted_bytes, 0);
   std::vector<Extent> extents;
+  extents.reserve(34);
   for (std::uint64_t index = 0; index < 34; ++index) {
     extents.push_back({0, index * kMiB, kMiB});
   }
