@@ -51,6 +51,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [The writer's buffer and cache](design/async-buffer.md)
 - [Fewer FUSE requests on the writer](measurements/request-counts.md)
 - [Prefetching](design/prefetching.md)
+- [Preloading the page cache](measurements/page-preloading.md)
+- [A cache of sealed data on each node](design/node-cache.md)
 - [Where and when the mount and the daemons run](design/scheduling.md)
 - [The cost of one FUSE request](measurements/mount-latency.md)
 - [Concurrent callers on a mount](design/concurrent-callers.md)

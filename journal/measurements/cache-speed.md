@@ -1,5 +1,7 @@
 # Reading a whole cache, and 64 starts on one machine
 
+Its reading of the whole tree is superseded by [preloading](page-preloading.md).
+
 ## Problem
 
 With [layers](../design/layering.md), a cache of 1 GB in 50,000 files missed J8 twice. A job that reads all of it took 9.3 s with a local replica, against 5.8 s from an archive.
