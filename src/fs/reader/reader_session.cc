@@ -99,6 +99,11 @@ void ReaderSession::confirm_directory(InodeId inode_id, FileCallback<const FileT
   }
 }
 
+void ReaderSession::confirm_by_poll(FileCallback<const FileTree*> callback) {
+  phase_ == Phase::kRunning ? poll_for_tree(std::move(callback))
+                            : file_system_.confirm_tree(std::move(callback));
+}
+
 void ReaderSession::poll_for_tree(FileCallback<const FileTree*> callback) {
   request_answer([this, callback = std::move(callback)](const Result<void>& result) {
     if (!result) {

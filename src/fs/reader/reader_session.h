@@ -44,6 +44,10 @@ class ReaderSession {
   void get_leased_tree(InodeId inode_id, FileCallback<const FileTree*> callback);
   // Like FileSystem::confirm_inode(), and registers a directory first.
   void confirm_directory(InodeId inode_id, FileCallback<const FileTree*> callback);
+  // Like FileSystem::confirm_tree(), by a poll that has the registrations so far.
+  void confirm_by_poll(FileCallback<const FileTree*> callback);
+  // Returns whether the leader has the registration.
+  [[nodiscard]] bool is_confirmed(InodeId inode_id, std::uint64_t flag) const;
 
   [[nodiscard]] const Notice& get_notice() const { return notice_; }
   // Increases with each answer, at least every kReaderPollDuration while the leader is reachable.
@@ -90,7 +94,6 @@ class ReaderSession {
 
   void set_flags(InodeId inode_id, std::uint64_t flags);
   [[nodiscard]] std::uint64_t get_flags(InodeId inode_id) const;
-  [[nodiscard]] bool is_confirmed(InodeId inode_id, std::uint64_t flag) const;
   [[nodiscard]] bool can_send_poll() const;
   // Calls `callback` with a tree that is as recent as the answer to a poll that is sent after this.
   void poll_for_tree(FileCallback<const FileTree*> callback);

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "fs/file_types.h"
+#include "fs/format/format.h"
 #include "fs/volume_channel.h"
 #include "wire/read_lease_io.h"
 
@@ -45,6 +46,10 @@ class TreeLease final : private LeaseListener {
   [[nodiscard]] bool is_tree_leased() const { return is_tree_leased_; }
   // Returns whether the tree has the inode as a confirmed read could return it now.
   [[nodiscard]] bool covers_inode(InodeId inode_id) const;
+  // The same for only the mode, the owner, the parent and the subdirectories of a directory.
+  [[nodiscard]] bool covers_subdirectories(InodeId inode_id) const;
+  // Returns whether the tree may lack a change of the entry that has been noticed.
+  [[nodiscard]] bool is_entry_changed(const EntryName& entry) const;
 
   // For a file whose pages the kernel caches.
   void add_file(InodeId inode_id) { lease_->add_stream(inode_id); }
@@ -62,6 +67,10 @@ class TreeLease final : private LeaseListener {
   [[nodiscard]] StreamInterval get_followed_streams() const override;
   // Returns false unless `frames` are whole, and have only records that name their inodes.
   bool record_frames(Bytes frames, LogIndex log_index);
+  void record_change_of_tree(LogIndex log_index);
+  void record_directory_change(InodeId inode_id, DecodedRecord record, LogIndex log_index);
+  [[nodiscard]] bool is_directory_changed(InodeId inode_id) const;
+  [[nodiscard]] bool is_tree_behind(LogIndex log_index) const;
   [[nodiscard]] bool has_index(LogIndex log_index) const;
 
   VolumeChannel& channel_;
@@ -70,6 +79,8 @@ class TreeLease final : private LeaseListener {
   ChangeHandler change_handler_;
   ChangeFilter changed_inodes_;
   ChangeFilter changed_data_;
+  ChangeFilter changed_directories_;  // See covers_subdirectories().
+  ChangeFilter changed_entries_;
   Changes changes_;
   LogIndex noticed_index_ = 0;
   LogIndex acknowledged_index_ = 0;
