@@ -231,6 +231,16 @@ void add_node_counters(MetricWriter& writer, const std::vector<NodeSummary>& nod
              &NodeCounters::corrupt_page_count);
   add_metric("node_repaired_pages_total", "Pages repaired from a peer.",
              &NodeCounters::repaired_page_count);
+  add_metric("node_read_leases_total", "Read leases that began.", &NodeCounters::lease_count);
+  add_metric("node_expired_read_leases_total", "Read leases whose holder was silent or slow.",
+             &NodeCounters::expired_lease_count);
+  add_metric("node_revoked_read_leases_total", "Read leases whose holder was repeatedly slow.",
+             &NodeCounters::revoked_lease_count);
+  add_metric("node_read_lease_notices_total", "Answers to the holders of read leases.",
+             &NodeCounters::lease_notice_count);
+  add_metric("node_read_lease_wait_seconds_total",
+             "Time in which a volume's writes waited for such a holder.",
+             &NodeCounters::lease_wait_seconds);
   add_node_cache_counters(writer, nodes);
   writer.start_metric("node_write_latency_seconds",
                       "From a write's arrival at the leader to its acknowledgement.", "histogram");

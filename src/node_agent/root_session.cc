@@ -39,6 +39,11 @@ control::NodeCounters encode_counters(const DataPlaneCounters& counters) {
   message.set_copied_bytes(counters.copied_bytes);
   message.set_corrupt_page_count(counters.corrupt_page_count);
   message.set_repaired_page_count(counters.repaired_page_count);
+  message.set_lease_count(counters.lease_count);
+  message.set_expired_lease_count(counters.expired_lease_count);
+  message.set_revoked_lease_count(counters.revoked_lease_count);
+  message.set_lease_notice_count(counters.lease_notice_count);
+  message.set_lease_wait_seconds(counters.lease_wait_time.count());
   std::span<const std::uint64_t> counts = counters.write_latency.counts;
   while (!counts.empty() && counts.back() == 0) {
     counts = counts.first(counts.size() - 1);

@@ -6,9 +6,8 @@
 // the same registers and path. docs/design/reader-sessions.md has the argument.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <deque>
+#include <map>
 
 #include "fs/reader/reader_session.h"
 #include "fuse/thread_state.h"
@@ -71,7 +70,7 @@ class WalkTracker {
   ReaderSession& session_;
   const KernelView& view_;
   dev_t device_;
-  absl::btree_map<pid_t, Walk> walks_;
+  std::map<pid_t, Walk> walks_;
   Duration confirmation_duration_{};  // A moving average.
   Time cleanup_time_ = kNever;
 };
