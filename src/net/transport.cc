@@ -408,7 +408,7 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
     has_background_input_ = true;
     accept_connections(listeners_[key.id]);
   } else if (key.source == EventSource::kBackground && key.id == kControlEpollIndex) {
-    handle_control_events();
+    has_control_event_ = true;
   } else if (key.source == EventSource::kBackground) {
     has_background_input_ = true;
     handle_background_events(*background_epolls_[key.id]);
@@ -425,7 +425,8 @@ void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
 }
 
 void Transport::finish_events() {
-  if (control_input_time_ != kNever && read_boot_clock() >= control_input_time_) {
+  if (std::exchange(has_control_event_, false) ||
+      (control_input_time_ != kNever && read_boot_clock() >= control_input_time_)) {
     handle_control_events();
   }
   has_handshake_backlog_ =

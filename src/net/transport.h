@@ -125,6 +125,7 @@ class Transport {
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};
   bool has_background_input_ = false;  // Since finish_events().
+  bool has_control_event_ = false;     // The same. That input is read after all other events.
   bool has_handshake_backlog_ = false;
   bool has_unread_control_input_ = false;
   bool is_accept_paused_ = false;
