@@ -43,10 +43,10 @@ struct ControlTuning {
   Duration max_invitation_wait = 12s;
 
   // The record of a deleted volume answers the retries of its creation for this long, and a later
-  // retry gets kUnknownOutcome. The count bounds those records to about 1.6 MiB, and covers 8 s at
-  // 2,000 jobs per second.
+  // retry gets kUnknownOutcome. The count bounds those records to about 6 MiB, and covers that time
+  // at 2,000 jobs per second, or a whole burst of 40,000.
   Duration deleted_record_retention = 30s;
-  std::uint32_t max_deleted_record_count = 16384;
+  std::uint32_t max_deleted_record_count = 65536;
 
   // The root leader counts as busy at this rate of answers. See LoadMeter.
   std::uint32_t busy_answers_per_second = 256;

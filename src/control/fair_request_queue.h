@@ -28,11 +28,14 @@ inline Duration get_call_age(const control::Request& request) {
 }
 
 // Returns the position of a request that arrives at `now`: the start of its call. The end of a job
-// precedes every start, because it frees space, or must publish a volume before its ttl ends.
+// precedes every start, because it frees space, or must publish a volume before its ttl ends. So
+// does the retry of a creation, which fails once too many later volumes are deleted.
 inline Time get_queue_position(const control::Request& request, Time now) {
   const bool ends_job =
       request.has_delete_volume_id() || request.has_publish_cache() || request.has_publish_output();
-  return now - get_call_age(request) - (ends_job ? 2h : 0h);
+  const bool is_retry =
+      request.create_volume().has_min_created_id() || request.clone_volume().has_min_created_id();
+  return now - get_call_age(request) - (ends_job || is_retry ? 2h : 0h);
 }
 
 // The queue keeps a TenantState for its owner while that tenant has a request.
