@@ -19,7 +19,21 @@ These verdicts are from `fs/fuse` of Linux 6.1, 6.12 and 7.3.
 
 It would also add requests: a `SETATTR` for the times after each close, unlink and rename of a file, and a `GETATTR` for the first `stat` after every close.
 
-Direct I/O for new files would save the split of unaligned writes, but [makes a second copy](one-copy.md) as soon as another descriptor maps the file.
+## Direct writes for write-only files
+
+The first version wrote every file through the kernel's pages, because direct I/O [makes a second copy](one-copy.md) once another descriptor maps the file. But the kernel ends a request at each partly written page
+that it lacks, so `tar` needed 5.3 writes for a file of 20 KB instead of 3, and a `GETXATTR` before them. The unmount then took 0.25 s for 400 MB, to free those pages.
+
+The second copy turned out to need no new protocol. A hole and an append beside a mapping already had one: store the right bytes in the pages, and lay them over the write-backs until then.
+A write-only descriptor uses it for the pages that the kernel may have, and `O_RDWR` stays with the page cache.
+
+| 20,000 files, 400 MB, on loopback; seconds in two runs, or one | Through the pages | Direct |
+|---|---|---|
+| Unpack and publish | 4.38, 4.43 | 2.83, 3.18 |
+| Archive them again in the same job | 1.67 | 2.08 |
+| Read a file of 300 MB that the job has just written | 0.07 | 0.22 |
+
+So data beyond the mount's last 64 MiB is read back from the volume. From a machine without a replica that crosses the network, which was not measured.
 
 ## What the writer's workarounds became
 
@@ -33,3 +47,19 @@ and checked by the writer's own tests, which `test_private_page_cache.py` repeat
 | Let the kernel zero the old last page in an extension | It sets the size first, and so zeroed the stores of a thread that had seen that size |
 | Clear set-id bits whenever the kernel's flag says so | overlayfs lost them in a copy-up, and kept them in a truncation |
 | Cache the root's attributes always | `run` no longer noticed that a stranger had unmounted an inner mount |
+
+## Each change's gain
+
+FUSE requests of the whole jobs without their clean-up, one run each. They vary by 0.1%, while the times on this shared machine varied by more than any row gains.
+
+| | `node` | `cxx` | Verdict |
+|---|---|---|---|
+| As built | 51,800 | 34,400 | |
+| Without direct writes | 55,700 | 36,700 | |
+| With a timeout in every reply | 45,600 | 32,300 | `stat` beside another returns the times from before a `write`, within 3,000 attempts |
+| Without `OPEN`, `FLUSH` and `RELEASE` | 45,300 | 28,100 | Nothing shows that a process still writes, that a file can be mapped, or that a write was killed |
+
+The guess was that no opens would save a third, which is their share. But a file's first read then needs a `READ` and a `GETATTR` for its access time, where `OPEN` had stored its pages.
+
+Holding changes for 1 s or 4 MiB changed no job's time here, where the link carries 1 GB/s. It is for slow links: in `private_volume_test.cc`, a removed file of 3 MiB sends under 4 KiB, and one of 24 MiB behind a stalled link under 9 MiB.
+Before, only the data of the last batch was withdrawn, and an output was sealed with every file that its job had removed in its last 30 s.

@@ -1,9 +1,11 @@
 """What the mount of a private directory caches, and what it still reports from the call."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
+import random
 import shutil
 import signal
 import time
@@ -24,6 +26,7 @@ from harness.programs import RAMVOL, run_command
 from harness.system_calls import LIBC
 
 NO_SPACE_EXIT_CODE = 9
+RACED_FILE_BYTES = 60_000
 
 
 @pytest.fixture
@@ -252,3 +255,56 @@ def test_append_completes_after_its_page_was_read_and_dropped(cluster, private, 
         drop_page(file)
         assert_completes(lambda: file.write(b"tail"))
     assert read_published_file(cluster, private, "file").endswith(b"tail")
+
+
+def change_file_randomly(paths, generator):
+    """A store or a load beyond a concurrently reduced size ends the process with SIGBUS."""
+    path, offset = generator.choice(paths), generator.randrange(RACED_FILE_BYTES)
+    data = generator.randbytes(generator.choice([1, 100, 5000, 30_000]))
+    flags = generator.choice([os.O_WRONLY, os.O_RDWR, os.O_RDWR])
+    with open(os.open(path, flags), "wb", buffering=0) as file:
+        descriptor, size = file.fileno(), os.fstat(file.fileno()).st_size
+        calls = [
+            lambda: os.pwrite(descriptor, data, offset),
+            lambda: os.pwrite(descriptor, data, min(size, RACED_FILE_BYTES)),
+            lambda: os.ftruncate(descriptor, max(offset, size - 5000)),
+            lambda: punch_hole(descriptor, len(data), offset),
+            lambda: os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED),
+            lambda: os.utime(descriptor),
+            lambda: os.fsync(descriptor),
+            path.read_bytes,
+        ]
+        if flags == os.O_RDWR and size > 0 and generator.random() < 0.5:
+            with map_without_descriptor(path, size) as memory:
+                memory[offset % size] = data[0]
+                generator.choice(calls)()
+                memory[offset % size] = data[-1]
+        else:
+            generator.choice(calls)()
+
+
+def test_racing_and_killed_calls_leave_the_published_data_in_the_kernel(cluster, private):
+    def change_files(seed):
+        signal.signal(signal.SIGBUS, signal.SIG_DFL)
+        generator = random.Random(seed)
+        while True:
+            with contextlib.suppress(InterruptedError):
+                change_file_randomly(paths, generator)
+
+    paths = [private.path / str(index) for index in range(2)]
+    for path in paths:
+        path.write_bytes(b"initial")
+    pids = []
+    for seed in range(80):
+        pids.append(fork_call(lambda: change_files(seed)))
+        time.sleep(0.02)
+        while len(pids) > (0 if seed % 20 == 19 else 4):
+            os.kill(pids[0], signal.SIGKILL)
+            assert wait_for_exit_code(pids.pop(0)) in (-signal.SIGKILL, -signal.SIGBUS)
+        for path in paths if not pids else ():
+            cached_data = path.read_bytes()
+            with open(path, "rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                assert file.read() == cached_data
+    cached_data = paths[0].read_bytes()
+    assert read_published_file(cluster, private, "0") == cached_data
