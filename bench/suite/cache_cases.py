@@ -63,9 +63,10 @@ def time_script(prefix: Sequence[str], directory: Path, script: str, expected: s
 
 
 def run_with_cache(client: Client, script: str, expected: str, stack: contextlib.ExitStack,
-                   key: str = KEY, suffix: str = "", start_time: float = 0) -> Sample:
+                   key: str = KEY, options: tuple[str, ...] = (), start_time: float = 0) -> Sample:
     directory = create_directory(stack)
-    prefix = client.build_command("run", "--cache", f"{key}:{directory}{suffix}", "--")
+    cache_argument = client.format_cache_argument(key, directory, *options)
+    prefix = client.build_command("run", "--cache", cache_argument, "--")
     return time_script(prefix, directory, script, expected, start_time)
 
 
@@ -137,7 +138,7 @@ def prepare_build(settings: CacheSettings, stack: contextlib.ExitStack) -> Syste
     systems = compare_with_archive(settings, tree, script, expected, stack)
     for name, client in settings.clients.items():
         systems[f"{name}, cold"] = bind_new_stack(functools.partial(
-            run_with_cache, client, script, expected, key="empty", suffix=":no-save"))
+            run_with_cache, client, script, expected, key="empty", options=("no-save",)))
     return systems
 
 
@@ -171,7 +172,7 @@ def run_versions(client: Client, tree: Path, file_count: int,
     publish_tree(client, tree, stack)
     expected = run_command("sh", "-c", READ_SCRIPT, cwd=tree)
     read_tree = functools.partial(run_with_cache, client, READ_SCRIPT, expected, stack,
-                                  suffix=":no-save")
+                                  options=("no-save",))
     first_read = read_tree()
     random = job_inputs.TextGenerator().random
     samples = []

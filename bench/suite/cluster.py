@@ -1,12 +1,19 @@
 """Controls a ramvol cluster through the command line."""
 
 import contextlib
+import functools
 import itertools
 import json
 from pathlib import Path
 from typing import Any
 
 from suite.environment import Settings, create_directory, run_command
+
+
+@functools.cache
+def list_required_cache_options(program: Path) -> tuple[str, ...]:
+    """Release 0.3.0 has neither the local fallback of a cache nor the option that disables it."""
+    return ("required",) if "--cache-timeout" in run_command(program, "run", "--help") else ()
 
 
 class Client:
@@ -23,6 +30,11 @@ class Client:
 
     def read_report(self, *arguments: object) -> Any:
         return json.loads(self.run_ramvol(*arguments, "--json"))
+
+    def format_cache_argument(self, key: str, directory: Path, *options: str) -> str:
+        """Without `required`, a job of a slow cluster would be timed on an empty directory."""
+        all_options = ",".join([*options, *list_required_cache_options(self._program)])
+        return f"{key}:{directory}:{all_options}" if all_options else f"{key}:{directory}"
 
     def generate_volume_name(self) -> str:
         return f"volume-{next(self._volume_numbers)}"

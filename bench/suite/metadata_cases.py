@@ -57,7 +57,8 @@ def run_script(client: Client, key: str, script: str, expected: str,
     directory = create_directory(stack)
     lines = run_command(
         "bash", "-ec", 'echo $EPOCHREALTIME; "$@"', "bash",
-        *client.build_command("run", "--cache", f"{key}:{directory}", "--", "bash", "-ec",
+        *client.build_command("run", "--cache", client.format_cache_argument(key, directory),
+                              "--", "bash", "-ec",
                               f'cd "$0"; {script}; echo $EPOCHREALTIME {MEMORY_SCRIPT}', directory)
     ).splitlines()
     check_lines(expected, lines[1].encode())

@@ -97,10 +97,13 @@ class RamvolVolume(Volume):
 
     def open(self, stack: contextlib.ExitStack, is_read_only: bool) -> Access:
         mount = f"{self.name}:{self.path}"
+        if self.kind == "cache":
+            options = ["no-save"] if is_read_only else []
+            mount = self.client.format_cache_argument(self.name, self.path, *options)
         if not is_read_only:
             arguments = [f"--{self.kind}", mount, *self.writer_flags]
         elif self.kind == "cache":
-            arguments = ["--cache", f"{mount}:no-save"]
+            arguments = ["--cache", mount]
         else:
             arguments = ["--volume", f"{mount}:{self.reader_options}"]
         return Access(self.path, [*build_user_prefix(self.user_id),
