@@ -52,12 +52,13 @@ bool JobCache::may_run_without_clone(const Error& error) const {
           error.code == ErrorCode::kLost || error.code == ErrorCode::kNoSpace);
 }
 
-void JobCache::delete_full_version(ClientStack& stack) {
+void JobCache::delete_full_version(ClientStack& stack, VolumeId clone_id) {
   if (!request_.may_write_key || result_->restored_key != result_->key) {
     return;
   }
-  const Result<void> result = stack.wait_for_result<void>(
-      [&](const auto& callback) { stack.get_root_client().delete_cache(result_->key, callback); });
+  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
+    stack.get_root_client().delete_restored_version(result_->key, clone_id, callback);
+  });
   if (result) {
     warn_of_publication(fmt::format(
         "key={} is deleted, because this job has filled its clone; the next job starts empty. Give "

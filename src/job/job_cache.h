@@ -49,9 +49,9 @@ class JobCache {
   // Returns whether the job may start although the creation of its clone has failed with `error`.
   [[nodiscard]] bool may_run_without_clone(const Error& error) const;
 
-  // For a job that has filled its clone and has not published it. Deletes the first key if the job
-  // has restored it, since every later job would otherwise fail in the same way.
-  void delete_full_version(ClientStack& stack);
+  // For a job that has filled its clone and has not published it. Deletes the first key if it still
+  // names the version that the job has restored, since every later job would fail in the same way.
+  void delete_full_version(ClientStack& stack, VolumeId clone_id);
 
   // Points the first key at the sealed clone, unless the job has skipped a version of that key
   // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.

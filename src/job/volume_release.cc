@@ -108,8 +108,10 @@ Result<void> MountedVolumes::release_volume(Volume& volume) {
 Result<void> MountedVolumes::publish_volume(Volume& volume) {
   const VolumeId volume_id = volume.route.volume_id;
   if (!volume.is_sealed) {
-    if (volume.cache && volume.mount && volume.mount->get_activity().last_refusal_time != Time()) {
-      volume.cache->delete_full_version(*stack_);
+    // A clone is private only after the finalization.
+    if (volume.cache && volume.route.parameters.is_private() && volume.mount &&
+        volume.mount->get_activity().last_refusal_time != Time()) {
+      volume.cache->delete_full_version(*stack_, volume_id);
     }
     return {};
   }

@@ -429,6 +429,18 @@ void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
       });
 }
 
+// Volume ids and publication ids come from one sequence.
+void RootClient::delete_restored_version(const std::string& key, VolumeId clone_id,
+                                         Callback<void> callback) {
+  control::Request request;
+  control::DeleteCacheRequest& deletion = *request.mutable_delete_cache();
+  deletion.set_key(key);
+  deletion.set_max_publication_id(get_value(clone_id));
+  deletion.set_spares_later_version(true);
+  implementation_->call_leader<void>(validate_cache_key(key), std::move(request), discard_response,
+                                     std::move(callback));
+}
+
 void RootClient::list_caches(Callback<std::vector<control::CacheSummary>> callback) {
   implementation_->list_remaining_caches({}, std::move(callback));
 }

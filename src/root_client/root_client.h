@@ -156,6 +156,9 @@ class RootClient : public VolumeLocator {
   void publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
                       Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);
+  // Fails with kAlreadyExists if `key` was published after the creation of `clone_id`. Needs
+  // kPrivateVolumeFeatureLevel, since an earlier root ignores that condition.
+  void delete_restored_version(const std::string& key, VolumeId clone_id, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);
 

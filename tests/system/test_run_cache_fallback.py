@@ -1,5 +1,7 @@
 """`ramvol run --cache` falls back to the next key if it cannot mount a version."""
 
+import subprocess
+
 import pytest
 
 from harness.waiting import wait_until
@@ -43,3 +45,26 @@ def test_version_with_an_unreadable_layer_before_its_checkpoint_is_skipped(start
     assert b"keeps its version" in result.stderr
     cluster.wait_until_settled()
     assert run_script("test ! -e cold; cat file").stdout == b"data\n"
+
+
+@pytest.mark.parametrize("has_later_version", [False, True])
+def test_job_that_fills_its_clone_deletes_only_the_version_that_it_restored(
+    start_cluster, has_later_version
+):
+    cluster = start_cluster(3)
+
+    def make_arguments(script):
+        directory = cluster.make_path("cache")
+        return ("run", "--cache", f"key:{directory}:size=2MiB", "--",
+                "sh", "-c", f"cd $0; {script}", directory)
+
+    cluster.run(*make_arguments("touch first"))
+    script = "head -c 3M /dev/zero > large; echo filled; cat; exit 17"
+    process, log_path = cluster.spawn(*make_arguments(script), stdin=subprocess.PIPE)
+    wait_until(lambda: "filled" in log_path.read_text(), "the job has filled its clone")
+    if has_later_version:
+        cluster.run(*make_arguments("mv first second"))
+    process.communicate(timeout=30)
+    assert process.returncode == 17
+    assert ("key=key is deleted" in log_path.read_text()) != has_later_version
+    assert cluster.run(*make_arguments("ls")).stdout == (b"second\n" if has_later_version else b"")

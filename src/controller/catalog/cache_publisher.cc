@@ -124,12 +124,20 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const Qualif
                     key.name);
 }
 
-void delete_cache(ClusterState& state, TenantId tenant_id,
-                  const control::DeleteCacheRequest& request) {
+Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
+                          const control::DeleteCacheRequest& request) {
   const QualifiedName key{tenant_id, request.key()};
   const control::CacheRecord* record = state.get_caches().find_record(key);
+  if (request.spares_later_version()) {
+    if (record == nullptr) {
+      return {};  // A recorded deletion would end the publications of jobs that started empty.
+    }
+    if (record->publication_id() > request.max_publication_id()) {
+      return make_error(ErrorCode::kAlreadyExists, "cache key={} has a later version", key.name);
+    }
+  }
   if (record != nullptr && get_lifetime_start(*record) > request.max_publication_id()) {
-    return;
+    return {};
   }
   // The deletion is stored first, so that no failover leaves an erased key without it.
   if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
@@ -138,6 +146,7 @@ void delete_cache(ClusterState& state, TenantId tenant_id,
   if (record != nullptr) {
     erase_cache(state, key);
   }
+  return {};
 }
 
 void delete_expired_caches(ClusterState& state) {

@@ -29,7 +29,10 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kDeleteCache: {
       const QualifiedName key{tenant_id, request.delete_cache().key()};
       const Result<void> lookup = find_cache(state_, key).map([](const auto* /*record*/) {});
-      delete_cache(state_, tenant_id, request.delete_cache());
+      if (const Result<void> result = delete_cache(state_, tenant_id, request.delete_cache());
+          !result) {
+        return context_.respond_done(origin, result);
+      }
       if (!lookup && request.attempt().number() == 1) {
         return context_.respond_done(origin, lookup);
       }
