@@ -119,7 +119,7 @@ class JobStorage(Storage):
     def create_volume(self, stack: contextlib.ExitStack, options: list[str]) -> Volume:
         return RamvolVolume(self._client, "volume", self._name, create_public_directory(stack),
                             ["--async", "--size", JOB_VOLUME_SIZE, "--ttl", "30s"], user_id=0,
-                            remote_prefix=())
+                            remote_prefix=(), reader_options="ro")
 
 
 def repeat_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
