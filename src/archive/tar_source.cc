@@ -6,12 +6,13 @@
 
 #include <memory>
 
+#include "archive/pax_records.h"
 #include "base/error.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::int64_t kEndMarkerBytes = 1024;
+constexpr std::size_t kInputBlockBytes = 256 * kKiB;
 
 std::string_view get_member_text(const char* text) { return text != nullptr ? text : ""; }
 
@@ -34,7 +35,8 @@ Result<std::vector<std::string_view>> split_member_path(std::string_view path) {
   return names;
 }
 
-Result<ImportedInode> convert_member(archive_entry* member, const Timestamp& import_time) {
+Result<ImportedInode> convert_member(archive_entry* member, std::string_view headers,
+                                     const Timestamp& import_time) {
   constexpr dev_t kMaxMajor = (1U << 12U) - 1;
   constexpr dev_t kMaxMinor = (1U << 20U) - 1;
   const std::uint64_t uid = archive_entry_uid(member);
@@ -65,13 +67,7 @@ Result<ImportedInode> convert_member(archive_entry* member, const Timestamp& imp
     inode.attributes.mode |= ACCESSPERMS;
     inode.link_target = get_member_text(archive_entry_symlink(member));
   }
-  const char* name = nullptr;
-  const void* value = nullptr;
-  archive_entry_xattr_reset(member);
-  for (std::size_t size = 0;
-       archive_entry_xattr_next(member, &name, &value, &size) == ARCHIVE_OK;) {
-    inode.extended_attributes.emplace(name, std::string(static_cast<const char*>(value), size));
-  }
+  RAMVOL_RETURN_IF_ERROR(read_pax_records(headers, inode));
   return inode;
 }
 
@@ -81,18 +77,14 @@ class TarReader {
             VolumeBuilder& builder)
       : read_input_(read_input), default_directory_{default_directory}, builder_(builder) {}
 
-  // Without read_concatenated_archives, a header that was overwritten with zeros would end the
-  // stream early, and without an error.
   Result<void> read_members() {
     archive_read_support_format_tar(archive_.get());
-    archive_read_set_format_option(archive_.get(), "tar", "read_concatenated_archives", "1");
     if (archive_read_open(archive_.get(), this, nullptr, read_block, nullptr) != ARCHIVE_OK) {
       return make_archive_error("the input is no uncompressed tar stream");
     }
     RAMVOL_RETURN_IF_ERROR(builder_.update_inode(kRootInodeId, default_directory_));
     archive_entry* member = nullptr;
-    for (int status = 0;
-         (status = archive_read_next_header(archive_.get(), &member)) != ARCHIVE_EOF;) {
+    for (int status = 0; (status = read_header(member)) != ARCHIVE_EOF;) {
       if (status != ARCHIVE_OK && !is_encoding_warning(status)) {
         return make_archive_error("the tar stream has a truncated or damaged header");
       }
@@ -101,25 +93,78 @@ class TarReader {
         return make_error(result.error().code, "cannot import member={}: {}", quote_name(path),
                           result.error().message);
       }
+      if (archive_read_data_skip(archive_.get()) != ARCHIVE_OK) {
+        return make_archive_error("the tar stream is truncated");
+      }
     }
-    if (archive_filter_bytes(archive_.get(), 0) - archive_read_header_position(archive_.get()) <
-        kEndMarkerBytes) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the tar stream is truncated: it has no end marker at offset={}",
-                        archive_read_header_position(archive_.get()));
-    }
-    return {};
+    return check_end_marker();
   }
 
  private:
+  [[nodiscard]] std::uint64_t get_consumed_bytes() const {
+    return archive_filter_bytes(archive_.get(), 0);
+  }
+
+  // Drops the input before `kept_offset`, and returns the next part. It is empty at the end.
+  Result<std::string_view> read_input(std::uint64_t kept_offset) {
+    window_.erase(0, kept_offset - window_offset_);
+    window_offset_ = kept_offset;
+    const std::size_t kept_bytes = window_.size();
+    window_.resize(kept_bytes + kInputBlockBytes);
+    const Result<std::size_t> length =
+        read_input_(std::as_writable_bytes(std::span(window_)).subspan(kept_bytes));
+    window_.resize(kept_bytes + length.value_or(0));
+    RAMVOL_RETURN_IF_ERROR(length);
+    if (const std::size_t index = window_.find_last_not_of('\0'); index != std::string::npos) {
+      nonzero_end_offset_ = window_offset_ + index + 1;
+    }
+    return std::string_view(window_).substr(kept_bytes);
+  }
+
   static la_ssize_t read_block(archive* /*archive*/, void* argument, const void** block) {
     auto& self = *static_cast<TarReader*>(argument);
-    const Result<std::size_t> length = self.read_input_(self.buffer_);
-    *block = self.buffer_.data();
-    if (!length) {
-      self.input_error_ = length.error();
+    const Result<std::string_view> input =
+        self.read_input(self.header_offset_ ? *self.header_offset_ : self.get_consumed_bytes());
+    if (!input) {
+      self.input_error_ = input.error();
+      return -1;
     }
-    return length ? static_cast<la_ssize_t>(*length) : -1;
+    *block = input->data();
+    return std::ssize(*input);
+  }
+
+  int read_header(archive_entry*& member) {
+    header_offset_ = get_consumed_bytes();
+    const int status = archive_read_next_header(archive_.get(), &member);
+    header_offset_.reset();
+    return status;
+  }
+
+  // Valid from read_header() until the member's data is read.
+  [[nodiscard]] std::string_view get_headers() const {
+    const std::uint64_t offset = archive_read_header_position(archive_.get());
+    return std::string_view(window_).substr(offset - window_offset_, get_consumed_bytes() - offset);
+  }
+
+  // libarchive takes the end of the input for the end of the stream, and so any header that was
+  // overwritten with zeros.
+  Result<void> check_end_marker() {
+    const std::uint64_t offset = archive_read_header_position(archive_.get());
+    for (bool has_input = true; has_input && nonzero_end_offset_ <= offset;) {
+      const Result<std::string_view> input = read_input(window_offset_ + window_.size());
+      RAMVOL_RETURN_IF_ERROR(input);
+      has_input = !input->empty();
+    }
+    if (nonzero_end_offset_ > offset) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tar stream has a damaged header at offset={}, or data after its end",
+                        offset);
+    }
+    if (window_offset_ - offset < 2 * kTarBlockBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tar stream is truncated: it has no end marker at offset={}", offset);
+    }
+    return {};
   }
 
   [[nodiscard]] std::string_view get_archive_message() const {
@@ -200,7 +245,7 @@ class TarReader {
 
   Result<InodeId> create_member_inode(archive_entry* member, const Inode* existing) {
     const Result<ImportedInode> inode =
-        convert_member(member, default_directory_.attributes.change_time);
+        convert_member(member, get_headers(), default_directory_.attributes.change_time);
     RAMVOL_RETURN_IF_ERROR(inode);
     if (existing != nullptr && existing->directory && S_ISDIR(inode->attributes.mode)) {
       return builder_.update_inode(existing->get_id(), *inode).map([&] {
@@ -238,7 +283,12 @@ class TarReader {
   const TarSource::InputReader& read_input_;
   ImportedInode default_directory_;
   VolumeBuilder& builder_;
-  std::vector<std::byte> buffer_ = std::vector<std::byte>(256 * kKiB);
+  // The input from window_offset_ on. It has all that libarchive has not consumed, and the headers
+  // of a member until its data is read.
+  std::string window_;
+  std::uint64_t window_offset_ = 0;
+  std::optional<std::uint64_t> header_offset_ = 0;  // Set while headers are read.
+  std::uint64_t nonzero_end_offset_ = 0;            // Only zeros have followed it.
   std::optional<Error> input_error_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{archive_read_new(), archive_read_free};
 };

@@ -3,6 +3,7 @@
 #include <archive.h>
 #include <archive_entry.h>
 
+#include "archive/pax_records.h"
 #include "base/error.h"
 
 namespace ramvol {
@@ -39,8 +40,7 @@ void set_member_size(archive_entry* member, const Inode& inode) {
 
 }  // namespace
 
-// Each attribute is written once, under the name that GNU tar knows. The output has no blocking, so
-// that it has all that precedes an abort.
+// The output has no blocking, so that it has all that precedes an abort.
 TarWriter::TarWriter(OutputWriter write_output)
     : write_output_(std::move(write_output)),
       utf8_locale_(newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr)),
@@ -48,7 +48,9 @@ TarWriter::TarWriter(OutputWriter write_output)
   const auto write_block = [](archive*, void* argument, const void* block,
                               std::size_t length) -> la_ssize_t {
     auto& self = *static_cast<TarWriter*>(argument);
-    if (!self.output_error_) {
+    if (self.headers_) {
+      self.headers_->append(static_cast<const char*>(block), length);
+    } else if (!self.output_error_) {
       if (const auto result = self.write_output_({static_cast<const std::byte*>(block), length});
           !result) {
         self.output_error_ = result.error();
@@ -57,7 +59,6 @@ TarWriter::TarWriter(OutputWriter write_output)
     return self.output_error_ ? -1 : static_cast<la_ssize_t>(length);
   };
   archive_write_set_format_pax(archive_.get());
-  archive_write_set_format_option(archive_.get(), "pax", "xattrheader", "SCHILY");
   archive_write_set_bytes_per_block(archive_.get(), 0);
   archive_write_open(archive_.get(), this, nullptr, write_block, nullptr);
 }
@@ -87,6 +88,7 @@ Result<void> TarWriter::check_status(std::int64_t status) {
 Result<void> TarWriter::write_header(const std::string& path, const Inode& inode,
                                      const std::string& link_path) {
   RAMVOL_RETURN_IF_ERROR(skip_to_offset(member_size_));
+  RAMVOL_RETURN_IF_ERROR(check_status(archive_write_finish_entry(archive_.get())));
   const std::unique_ptr<archive_entry, void (*)(archive_entry*)> member(archive_entry_new(),
                                                                         archive_entry_free);
   archive_entry_copy_pathname(member.get(), path.c_str());
@@ -99,18 +101,18 @@ Result<void> TarWriter::write_header(const std::string& path, const Inode& inode
     } else if (S_ISLNK(inode.attributes.mode)) {
       archive_entry_copy_symlink(member.get(), inode.link_target->c_str());
     }
-    for (const auto& [name, value] : inode.extended_attributes.get_values()) {
-      archive_entry_xattr_add_entry(member.get(), name.c_str(), value.data(), value.size());
-    }
   }
   member_offset_ = 0;
   member_size_ = archive_entry_size(member.get());
   missing_page_count_ = inode.pages.count_present({0, count_pages(member_size_)});
   // In the C locale, every name that is not ASCII would get a keyword that GNU tar warns of.
   const locale_t previous_locale = uselocale(utf8_locale_);
+  headers_.emplace();
   const int status = archive_write_header(archive_.get(), member.get());
   uselocale(previous_locale);
-  return check_status(status);
+  std::string headers = *std::exchange(headers_, std::nullopt);
+  RAMVOL_RETURN_IF_ERROR(check_status(status));
+  return write_output_(to_bytes(add_pax_records(std::move(headers), inode)));
 }
 
 // libarchive expects the bytes of a hole too, and drops them.
@@ -139,10 +141,9 @@ Result<void> TarWriter::finish_stream() {
 // A member whose data is incomplete fails by itself. After a complete one follows an invalid
 // header.
 void TarWriter::abort_stream() {
-  constexpr std::size_t kBlockBytes = 512;
   if (missing_page_count_ == 0 && skip_to_offset(member_size_) &&
       archive_write_finish_entry(archive_.get()) == ARCHIVE_OK) {
-    std::ignore = write_output_(to_bytes(std::string(kBlockBytes, '!')));
+    std::ignore = write_output_(to_bytes(std::string(kTarBlockBytes, '!')));
   }
 }
 

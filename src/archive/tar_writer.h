@@ -34,6 +34,7 @@ class TarWriter {
 
   OutputWriter write_output_;
   std::optional<Error> output_error_;
+  std::optional<std::string> headers_;  // Takes the output while a header is written.
   std::uint64_t member_offset_ = 0;
   std::uint64_t member_size_ = 0;
   std::uint64_t missing_page_count_ = 0;  // Of the current member's data.

@@ -65,8 +65,8 @@ std::string read_member(FuzzReader& reader) {
                                 "GNU.sparse.offset",
                                 "GNU.sparse.numbytes",
                                 "SCHILY.xattr.user.a",
-                                "SCHILY.xattr.trusted.b",
-                                "LIBARCHIVE.xattr.user.%00",
+                                "SCHILY.xattr.trusted.%25 %3D\xff",
+                                "LIBARCHIVE.xattr.user.%20%",
                                 "SCHILY.acl.access",
                                 "SCHILY.devmajor",
                                 "SCHILY.realsize"};
@@ -87,11 +87,10 @@ std::string read_member(FuzzReader& reader) {
     const std::size_t offset = reader.read_record<std::uint16_t>() % kTarBlockBytes;
     member[offset] = static_cast<char>(reader.read_byte());
   }
-  update_header_checksum(member, 0);
+  update_header_checksum(member);
   return member;
 }
 
-// Times before 1970 with a fraction are not compared, because libarchive 3.6 changes them.
 std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t& max_size) {
   std::map<std::string, std::string> descriptions;
   for (const auto& [name, status, cookie] : mount.list(directory_id)) {
@@ -100,9 +99,9 @@ std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t&
     }
     max_size = std::max(max_size, status.size);
     std::string& text = descriptions[name] =
-        fmt::format("{:o} {} {} {} {} {} {} {} {}", status.mode, status.uid, status.gid,
+        fmt::format("{:o} {} {} {} {} {} {} {} {} {}", status.mode, status.uid, status.gid,
                     status.size, status.link_count, status.page_count, status.device_number,
-                    std::max<std::int64_t>(status.modification_time.seconds, 0),
+                    status.modification_time.seconds, status.modification_time.nanoseconds,
                     mount.file_system.get_tree().get_inode(status.inode_id).get_link_target());
     for (const auto& [key, value] : mount.read_extended_attributes(status.inode_id)) {
       text += fmt::format("{}={}", key, value);

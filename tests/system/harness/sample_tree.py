@@ -42,6 +42,7 @@ def create_sample_tree(root: Path) -> None:
     (root / "empty").mkdir(mode=0o1777)
     os.setxattr(root / "empty", "user.empty", b"")
     os.setxattr(root / "hard-link", "user.binary", bytes(range(256)))
+    os.setxattr(root / "sparse", b"user.a=b c%41%25\n\xff", b"value")
     if os.geteuid() == 0:
         os.mknod(root / "device", stat.S_IFCHR | 0o600, os.makedev(300, 70_000))
         os.setxattr(root / "absolute-link", "trusted.link", b"value", follow_symlinks=False)
@@ -51,6 +52,8 @@ def create_sample_tree(root: Path) -> None:
         os.chmod(long_directory, 0)
     for index, path in enumerate([*sorted(root.rglob("*")), root]):
         os.utime(path, ns=(index, 1_700_000_000_123_456_789 + index), follow_symlinks=False)
+    os.utime(root / "hole", ns=(0, -1))
+    os.utime(root / "fifo", ns=(0, -1_250_000_000))
 
 
 def describe_data(path: Path) -> list[tuple[int, str]]:

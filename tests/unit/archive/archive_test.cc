@@ -99,6 +99,26 @@ TEST(TarSource, RefusesAHeaderThatWasOverwritten) {
   }
 }
 
+TEST(TarSource, RefusesAZeroedHeaderOfAMemberWithoutData) {
+  const std::string zeros(kTarBlockBytes, '\0');
+  const std::string file = make_member('0', "file", "data");
+  const std::string long_name = make_member('L', "././@LongLink", "name");
+  for (const std::string& members :
+       {zeros + file, zeros + zeros + file, long_name + zeros + file, long_name + zeros}) {
+    expect_refusal(file + members + get_end_marker(), "damaged header");
+  }
+}
+
+TEST(TarSource, PrefersTheExactAttributeNamesOfBsdtar) {
+  MemoryVolume volume(kVolumeBytes);
+  ASSERT_TRUE(import_stream(volume, make_pax_header({{"LIBARCHIVE.xattr.user.a%20%25", "dg"},
+                                                     {"SCHILY.xattr.user.a%20%25", "v"}}) +
+                                        make_member('0', "file") + get_end_marker()));
+  TestMount reader(volume, /*is_writer=*/false);
+  EXPECT_EQ(reader.read_extended_attributes(reader.look_up("file")->inode_id),
+            (ExtendedAttributes::Values{{"user.a %", "v"}}));
+}
+
 TEST(TarSource, RefusesWhatAWriterCouldNotHaveStored) {
   expect_refusal(
       make_member('0', "file", std::string(kVolumeBytes - kPageSize, 'x')) + get_end_marker(),

@@ -1,26 +1,13 @@
 // Tar streams in memory: their headers, their import and their export.
 #pragma once
 
+#include "archive/pax_records.h"
 #include "archive/tar_export.h"
 #include "archive/tar_source.h"
 #include "base/check.h"
 #include "unit/fs/test_import.h"
 
 namespace ramvol {
-
-inline constexpr std::size_t kTarBlockBytes = 512;
-
-// Replaces the checksum of the header at `offset`.
-inline void update_header_checksum(std::string& stream, std::size_t offset) {
-  constexpr std::size_t kChecksumOffset = 148;
-  stream.replace(offset + kChecksumOffset, 8, 8, ' ');
-  unsigned checksum = 0;
-  for (const char byte : std::string_view(stream).substr(offset, kTarBlockBytes)) {
-    checksum += static_cast<unsigned char>(byte);
-  }
-  stream.replace(offset + kChecksumOffset, 6, fmt::format("{:06o}", checksum));
-  stream[offset + kChecksumOffset + 6] = '\0';
-}
 
 // Returns a ustar member. `type` is its typeflag.
 inline std::string make_member(char type, std::string_view path, std::string_view data = {},
@@ -36,7 +23,7 @@ inline std::string make_member(char type, std::string_view path, std::string_vie
   set_field(157, link.substr(0, 100));
   set_field(257, "ustar");
   set_field(263, "00");
-  update_header_checksum(member, 0);
+  update_header_checksum(member);
   member += data;
   member.resize(divide_rounding_up(member.size(), kTarBlockBytes) * kTarBlockBytes);
   return member;
@@ -46,12 +33,7 @@ inline std::string make_member(char type, std::string_view path, std::string_vie
 inline std::string make_pax_header(const std::vector<std::pair<std::string, std::string>>& fields) {
   std::string records;
   for (const auto& [key, value] : fields) {
-    const std::string text = fmt::format(" {}={}\n", key, value);
-    std::size_t length = text.size();
-    while (length != text.size() + std::to_string(length).size()) {
-      ++length;
-    }
-    records += std::to_string(length) + text;
+    records += format_pax_record(key, value);
   }
   return make_member('x', "header", records);
 }
