@@ -93,6 +93,9 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
     return output.interruption_cause;
   }
   const DirectoryActivity activity = output.mount->get_activity();
+  if (output.mount->had_writable_file_at(termination_time_)) {
+    return "it was still being written when the command's descendants got SIGTERM";
+  }
   if (activity.last_refusal_time > exit_time_) {
     return "a change after the command's exit failed with ENOSPC";
   }

@@ -37,6 +37,8 @@ class JobCompletion {
   // Descendants get a signal now. Every output that has a writer, or has changed since
   // `change_time`, is incomplete. `cause` is for the error message.
   void record_interruption(const std::string& cause, Time change_time = kNever);
+  // Descendants have got SIGTERM, which was requested at `time`.
+  void record_termination(Time time) { termination_time_ = time; }
   // From now on the writers of an output are outside the job.
   void record_descendant_exit() { has_descendants_ = false; }
   // Ends the wait for writers. An output that is to be sealed must not have one now or later.
@@ -70,6 +72,7 @@ class JobCompletion {
   std::optional<int> cancellation_signal_;
   Time exit_time_ = kNever;  // Of the command.
   Time end_time_ = kNever;   // Of the job.
+  Time termination_time_ = kNever;
   bool has_descendants_ = true;
 };
 

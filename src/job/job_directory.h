@@ -49,6 +49,10 @@ class JobDirectory {
   // failed because of the volume.
   [[nodiscard]] virtual std::optional<Error> get_last_error() const = 0;
 
+  // Returns whether a close has since shown that a file was open for writing at `time`. It is for a
+  // directory whose has_writable_files can miss one, and is complete after finish().
+  [[nodiscard]] virtual bool had_writable_file_at(Time /*time*/) const { return false; }
+
   // Returns the st_dev of the mount on the directory.
   [[nodiscard]] virtual dev_t get_device() const = 0;
   // Returns whether the file system still exists, and so holds that device number.

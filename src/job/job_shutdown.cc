@@ -33,6 +33,9 @@ class JobShutdown {
     if (status_.orphan_exit_code) {
       completion_.record_orphan_failure(*status_.orphan_exit_code);
     }
+    if (status_.terminated_count > 0) {
+      completion_.record_termination(termination_time_);
+    }
     completion_.record_descendant_exit();
   }
 

@@ -241,6 +241,46 @@ def test_refused_allocation_after_the_command_prevents_the_publication(cluster, 
     assert run_job(cluster, directory, "sh", "-c", script, directory, check=False).returncode == 1
 
 
+# A child keeps the file open where /proc/PID/fd does not show it.
+HIDDEN_WRITER_SCRIPT = """
+import ctypes, os, socket, sys, threading, time
+reader, writer = os.pipe()
+command_id = os.getpid()
+if os.fork() != 0:
+    os.read(reader, 1)
+    sys.exit()
+holder, is_late = sys.argv[2], sys.argv[3] == "late"
+if is_late:
+    os.write(writer, b"x")
+    while os.getppid() == command_id:
+        pass
+    time.sleep(0.1)
+descriptor = os.open(sys.argv[1] + "/file", os.O_CREAT | os.O_WRONLY)
+os.write(descriptor, b"partial")
+if holder == "socket":
+    sockets = socket.socketpair()
+    socket.send_fds(sockets[0], [b"x"], [descriptor])
+    os.close(descriptor)
+threading.Thread(target=time.sleep, args=(600,)).start()
+if not is_late:
+    os.write(writer, b"x")
+if holder == "thread":
+    ctypes.CDLL(None).pthread_exit(None)
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("holder, open_time", [("socket", "early"), ("thread", "late")])
+def test_killed_writer_that_proc_does_not_show_prevents_the_publication(
+    cluster, directory, holder, open_time
+):
+    command = (sys.executable, "-c", HIDDEN_WRITER_SCRIPT, directory, holder, open_time)
+    result = run_job(cluster, directory, *command, check=False)
+
+    assert (result.returncode, b"still being written" in result.stderr) == (1, True), result.stderr
+    assert_unpublished(cluster)
+
+
 def test_limit_on_inodes_follows_their_use(cluster, directory):
     job = WaitingJob(cluster, directory)
     first_limit = os.statvfs(directory).f_files

@@ -23,11 +23,13 @@ void add_fanotify_event(Bytes event, ChangeReport& report) {
     report.has_changes = true;
     report.thread_id = metadata.pid;
   }
+  report.has_dropped_events |= (metadata.mask & FAN_Q_OVERFLOW) != 0;
   if ((metadata.mask & (FAN_CLOSE_WRITE | FAN_DELETE_SELF)) != 0 &&
       (metadata.mask & FAN_ONDIR) == 0) {
     const Bytes handle = event.subspan(metadata.metadata_len + sizeof(fanotify_event_info_fid));
     const std::size_t length = sizeof(file_handle) + load_record<std::uint32_t>(handle);
     report.file_events.push_back({std::string(to_string_view(handle.first(length))),
+                                  (metadata.mask & FAN_CLOSE_WRITE) != 0,
                                   (metadata.mask & FAN_DELETE_SELF) != 0});
   }
 }

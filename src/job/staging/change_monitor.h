@@ -13,15 +13,17 @@
 namespace ramvol {
 
 struct FileEvent {
-  std::string handle;       // A struct file_handle.
-  bool is_deleted = false;  // Otherwise a writable descriptor of the file was closed.
+  std::string handle;      // A struct file_handle.
+  bool is_closed = false;  // An open file for writing has lost its last descriptor or mapping.
+  bool is_deleted = false;
 };
 
 struct ChangeReport {
   bool has_changes = false;
+  bool has_dropped_events = false;
   // Of the last change. 0 if that thread is in another PID namespace, or events were dropped.
   pid_t thread_id = 0;
-  std::vector<FileEvent> file_events;  // May be incomplete.
+  std::vector<FileEvent> file_events;
 };
 
 class ChangeMonitor {

@@ -9,6 +9,19 @@
 #include "net/boot_clock.h"
 
 namespace ramvol {
+namespace {
+
+std::string read_file_handle(const FileDescriptor& file) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+  auto* handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  return name_to_handle_at(file.get(), "", handle, &mount_id, AT_EMPTY_PATH) == 0
+             ? std::string(buffer.data(), sizeof(file_handle) + handle->handle_bytes)
+             : "";
+}
+
+}  // namespace
 
 Result<std::unique_ptr<OpenGate>> OpenGate::create(EventLoop& loop, int root) {
   FileDescriptor group(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK,
@@ -33,9 +46,14 @@ void OpenGate::allow_opens() {
     const fanotify_response response{event.fd, FAN_ALLOW};
     std::ignore = write(group_.get(), &response, sizeof(response));
     if (event.pid != getpid()) {
-      last_open_time_ = read_boot_clock();
+      open_times_[read_file_handle(file)] = last_open_time_ = read_boot_clock();
     }
   }
+}
+
+Time OpenGate::get_open_time(const std::string& handle) const {
+  const auto entry = open_times_.find(handle);
+  return entry != open_times_.end() ? entry->second : Time();
 }
 
 FileDescriptor OpenGate::take_descriptor() {

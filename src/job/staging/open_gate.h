@@ -2,6 +2,10 @@
 // file is opened between a check for writable files and the signal that depends on it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
 #include "base/file_descriptor.h"
 #include "net/event_loop.h"
 
@@ -17,6 +21,9 @@ class OpenGate {
 
   // Returns whether an open() was allowed so late that /proc may not have shown its file at `time`.
   [[nodiscard]] bool has_open_since(Time time) const { return time - last_open_time_ < 10ms; }
+  // Returns when another process has last opened the file with that struct file_handle, or Time()
+  // if that was before this gate.
+  [[nodiscard]] Time get_open_time(const std::string& handle) const;
   // Its close allows all opens, and then waits for a grace period of the kernel.
   FileDescriptor take_descriptor();
 
@@ -25,7 +32,8 @@ class OpenGate {
 
   EventLoop& loop_;
   FileDescriptor group_;
-  Time last_open_time_;  // Of another process.
+  absl::flat_hash_map<std::string, Time> open_times_;  // By handle.
+  Time last_open_time_;                                // Of another process.
 };
 
 }  // namespace ramvol

@@ -91,6 +91,17 @@ void StagedDirectory::read_changes(Time change_time) const {
   }
   activity_.last_writer_id = std::max(last_writer_id_, 0);
   activity_.may_last_writer_exist = may_thread_exist(last_writer_id_);
+  if (is_job_ && is_watching_writes_) {
+    for (const FileEvent& event : report.file_events) {
+      if (event.is_closed) {
+        write_intervals_.emplace_back(open_gate_ ? open_gate_->get_open_time(event.handle) : Time(),
+                                      change_time);
+      }
+    }
+    if (report.has_dropped_events) {
+      write_intervals_.emplace_back(Time(), change_time);
+    }
+  }
   source_->add_events(std::move(report.file_events));
 }
 
@@ -161,6 +172,14 @@ DirectoryActivity StagedDirectory::get_activity() const {
   return activity_;
 }
 
+// /proc does not show a file that is held by io_uring, a socket's queue, or a thread with a table
+// of descriptors of its own. Its close is reported like any other.
+bool StagedDirectory::had_writable_file_at(Time time) const {
+  return std::ranges::any_of(write_intervals_, [time](const auto& interval) {
+    return interval.first < time && time < interval.second;
+  });
+}
+
 Result<void> StagedDirectory::check_cancellation() const {
   if (context_.is_cancelled && context_.is_cancelled()) {
     return make_error(ErrorCode::kSystem,
@@ -183,6 +202,7 @@ Result<void> StagedDirectory::freeze_tree() {
     const Result<bool> is_frozen = is_quiet ? mount_->freeze_files() : false;
     RAMVOL_RETURN_IF_ERROR(is_frozen);
     if (*is_frozen) {
+      read_changes(read_boot_clock());
       activity_.last_change_time = first_activity.last_change_time;
       return {};
     }
@@ -210,7 +230,6 @@ Result<void> StagedDirectory::wait_for_import() {
 void StagedDirectory::remove_gate() {
   if (open_gate_) {
     closing_threads_.push_back(close_in_background(open_gate_->take_descriptor()));
-    open_gate_.reset();
   }
 }
 

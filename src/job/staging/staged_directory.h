@@ -25,6 +25,7 @@ class StagedDirectory : public JobDirectory, private Poller {
 
   [[nodiscard]] DirectoryActivity get_activity() const override;
   [[nodiscard]] std::optional<Error> get_last_error() const override { return volume_error_; }
+  [[nodiscard]] bool had_writable_file_at(Time time) const override;
   [[nodiscard]] dev_t get_device() const override { return mount_->get_device(); }
   [[nodiscard]] bool is_connected() const override { return !has_ended_; }
   [[nodiscard]] bool is_unmounted() const override { return is_unmounted_; }
@@ -61,9 +62,11 @@ class StagedDirectory : public JobDirectory, private Poller {
   mutable ChangeMonitor monitor_;
   mutable DirectoryActivity activity_;
   mutable pid_t last_writer_id_ = -1;
+  // The open and the close of each writable file that was closed after the command's exit.
+  mutable std::vector<std::pair<Time, Time>> write_intervals_;
   mutable Time search_time_;  // Of the last find_writable_file().
   mutable bool is_watching_writes_ = false;
-  mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit until the freeze.
+  mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit.
   mutable bool is_activity_current_ = false;     // The loop has not run since it was read.
   std::vector<Result<std::jthread>> closing_threads_;
 };
