@@ -54,6 +54,19 @@ Leaving the directory unmounted would show the files of an earlier job and leave
 A threshold on the version's usage would make a tool with a limit near the size start cold in every other job. The evidence is `ENOSPC` in a job that then publishes nothing, so one job still fails.
 A job that has restored a full fallback key cannot delete it, and fails until a job of that key has.
 
+The first version deleted the key unconditionally, and so also a smaller version that another job had published meanwhile. The root now compares the version's publication with the clone's id in the entry that deletes it.
+A lookup before the deletion would have left a race. One refused `fallocate` in an almost empty cache still deletes the key.
+
+## Steps
+
+An independent test found three ways in which `unmount --publish` published an incomplete tree with exit code 0 or after its cancellation. Each was a check that only `run` made.
+
+| Case | Now |
+|---|---|
+| Another mount inside or over the directory took its writes | The mount table is watched as for a job. No step descends from the mount's process, so on FUSE any process may remove an inner mount |
+| A background writer got `ENOSPC` while the request waited for it | The first request counts as the command's exit. With the latest one, a retry after `busy` would publish the truncated file |
+| A cancellation killed the writer and `ramvol unmount`, and the wait then ended | The requester must still be connected after the wait |
+
 ## Tests
 
 Eight rules were broken on purpose, seven of them in one build, and each failed its scenario in `output_test.cc`. Three are kept as planted bugs: `replace_output_of_retry`, `grant_private_volume_twice` and `retire_sealed_output`.

@@ -89,20 +89,28 @@ class MountService {
     return is_stop_requested_ || volumes_->find_unmounted_request() != nullptr;
   }
 
-  // Returns false, and leaves the directory mounted, if a process still writes there.
+  // Returns false, and leaves the directory mounted, if a process still writes there or the
+  // requester has exited.
   bool accept_publication() {
     first_request_time_ = std::min(first_request_time_, read_boot_clock());
     const std::vector<JobOutput> outputs = volumes_->list_outputs();
+    Result<void> result;
     for (const JobOutput& output : outputs) {
-      const Result<void> result = wait_for_step_writers(volumes_->get_loop(), output,
-                                                        publish_listener_->get_requester_pid());
-      if (!result) {
-        is_publish_requested_ = false;
-        publish_listener_->send_result(result);
-        return false;
-      }
+      result = result.and_then([&] {
+        return wait_for_step_writers(volumes_->get_loop(), output,
+                                     publish_listener_->get_requester_pid());
+      });
     }
     if (has_ended()) {
+      return false;
+    }
+    // A cancellation of the step kills the writers together with `ramvol unmount`.
+    if (result && !publish_listener_->has_waiting_requester()) {
+      result = make_error(ErrorCode::kSystem, "the request for the publication was cancelled");
+    }
+    if (!result) {
+      is_publish_requested_ = false;
+      publish_listener_->send_result(result);
       return false;
     }
     for (const JobOutput& output : outputs) {

@@ -149,6 +149,13 @@ bool UnmountListener::accept_request(bool is_mount_connected) {
   return true;
 }
 
+bool UnmountListener::has_waiting_requester() const {
+  return std::ranges::any_of(connections_, [](const FileDescriptor& connection) {
+    pollfd descriptor{.fd = connection.get()};  // poll() always reports POLLHUP.
+    return poll(&descriptor, 1, /*timeout=*/0) == 0;
+  });
+}
+
 void UnmountListener::send_result(const Result<void>& result, const std::string& warning) {
   const std::string message = result
                                   ? std::string(1, 0) + warning

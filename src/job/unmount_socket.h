@@ -32,6 +32,8 @@ class UnmountListener {
   bool accept_request(bool is_mount_connected);
   // Returns the process of the latest accepted request, or 0 if it is outside this PID namespace.
   [[nodiscard]] pid_t get_requester_pid() const { return requester_pid_; }
+  // Returns whether the process of any accepted request still waits for its result.
+  [[nodiscard]] bool has_waiting_requester() const;
   // Answers and closes all accepted requests. After a success their processes print `warning`.
   void send_result(const Result<void>& result, const std::string& warning = "");
 

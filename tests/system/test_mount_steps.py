@@ -2,11 +2,14 @@
 
 import contextlib
 import mmap
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.files import MIB, requires_root
+from harness.processes import kill_processes
 from harness.programs import assert_error, run_command
 from harness.waiting import wait_until
 
@@ -141,4 +144,22 @@ def test_publish_fails_if_a_writer_gets_enospc_after_the_first_request(cluster, 
                     file.write(bytes(MIB))
         result = cluster.run("unmount", directory, "--publish", check=False)
     assert result.returncode == 1 and b"ENOSPC" in result.stderr
+    assert cluster.run_json("volume", "list") == []
+
+
+@with_and_without_staging
+def test_publish_that_is_killed_while_it_waits_for_a_writer_publishes_nothing(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        device = directory.stat().st_dev
+        socket_name = f"@ramvol-publish/{os.major(device)}:{os.minor(device)}/"
+
+        def count_connections():  # The listener has the same name.
+            return Path("/proc/net/unix").read_text().count(socket_name) - 1
+
+        with (directory / "a").open("w"):
+            process, _ = cluster.spawn("unmount", directory, "--publish")
+            wait_until(count_connections, "the request has arrived")
+            kill_processes([process])
+        wait_until(lambda: count_connections() <= 0, "the mount has ended the request")
+        assert directory.is_mount()
     assert cluster.run_json("volume", "list") == []
