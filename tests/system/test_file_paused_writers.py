@@ -1,6 +1,7 @@
 """Once a successor's change is acknowledged, no call on the old mount returns an older answer."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import random
@@ -16,11 +17,14 @@ from harness.front_ends import mount_volume
 from harness.guest import requires_guest
 from harness.processes import kill_processes, pause_processes
 from harness.starvation import starve_processes
+from harness.system_calls import LIBC, check_result
 from harness.waiting import wait_until
 from test_file_writer_limits import (
     PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, call_ptrace, run_until_fuse_reply
 )
 
+AT_EMPTY_PATH, AT_STATX_FORCE_SYNC = 0x1000, 0x2000
+STATX_BASIC_STATS, STATX_BYTES, STATX_LINK_COUNT_OFFSET = 0x7FF, 256, 16
 PTRACE_SINGLESTEP = 9
 MAX_STEP_COUNT = 6000  # More than the instructions from one reply to the next.
 # The indexes of the bytes that a test shares with its callers.
@@ -51,6 +55,14 @@ def raises_error(error_type, call):
     return False
 
 
+def read_uncached_link_count(descriptor):
+    """The call sends a request even if the kernel has valid attributes."""
+    status = ctypes.create_string_buffer(STATX_BYTES)
+    flags = AT_EMPTY_PATH | AT_STATX_FORCE_SYNC
+    check_result(LIBC.statx(descriptor, b"", flags, STATX_BASIC_STATS, status))
+    return status[STATX_LINK_COUNT_OFFSET]
+
+
 def create_queries(stack, root):
     """Return calls that are true for the old tree. Each avoids the root directory."""
 
@@ -62,7 +74,9 @@ def create_queries(stack, root):
     parent = open_descriptor("directory", os.O_PATH)
     path_handle = open_descriptor("directory/file", os.O_PATH)
     file = open_descriptor("directory/file", os.O_RDONLY)
+    old_link_count = read_uncached_link_count(parent)
     return {
+        "statx": lambda: read_uncached_link_count(parent) == old_link_count,
         "fstat": lambda: os.fstat(path_handle).st_size == 3,
         "stat": lambda: os.stat("file", dir_fd=parent).st_size == 3,
         "read": lambda: os.pread(file, 10, 0) == b"old",
@@ -92,6 +106,7 @@ def repeat_queries(queries, flags):
     while not is_late:
         is_late = flags[HAS_SUCCESSOR]
         for name in random.Random().sample(list(queries), len(queries)):
+            run_query("statx", queries["statx"], flags)  # Its late reply must not be cached.
             run_query(name, queries[name], flags)
 
 
