@@ -17,6 +17,8 @@
 namespace ramvol {
 namespace {
 
+constexpr int kMinCpuCountForTwoThreads = 4;
+
 const cpu_set_t& get_initial_cpus() {
   static const cpu_set_t initial_cpus = [] {
     cpu_set_t cpus{};
@@ -109,6 +111,11 @@ void CallerAffinity::update_affinity() {
     apply_affinity(0);
   }
   update_polling_mode();
+}
+
+bool CallerAffinity::has_spare_cpu() const {
+  static const bool has_enough_cpus = CPU_COUNT(&get_initial_cpus()) >= kMinCpuCountForTwoThreads;
+  return has_enough_cpus && !pinned_cpu_ && !policy_.get_cpu();
 }
 
 void CallerAffinity::add_companion(pid_t thread_id) {

@@ -25,6 +25,8 @@ class CallerAffinity {
   // Call it after the request's handler. A reply from a CPU at which this thread has just arrived
   // would send the caller to another one.
   void update_affinity();
+  // Returns whether this thread is not pinned, and a second one would leave CPUs for the callers.
+  [[nodiscard]] bool has_spare_cpu() const;
 
   // A companion is a thread of this process that sends requests for a caller's sake. It is
   // pinned with the loop's thread, and does not count as a caller.

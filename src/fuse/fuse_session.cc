@@ -58,21 +58,6 @@ void close_without_unmount(int descriptor) {
   }
 }
 
-// The kernel pins the page of each part, which takes longer than copying a short message.
-ssize_t write_message(int descriptor, std::span<const iovec> parts) {
-  constexpr std::size_t kMaxCopiedBytes = 512;
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->len > kMaxCopiedBytes) {
-    return writev(descriptor, parts.data(), static_cast<int>(parts.size()));
-  }
-  alignas(kMaxCopiedBytes) std::array<std::byte, kMaxCopiedBytes> message;
-  std::byte* end = message.data();
-  for (const auto& [base, length] : parts) {
-    end = std::copy_n(static_cast<const std::byte*>(base), length, end);
-  }
-  const iovec whole_message{message.data(), static_cast<std::size_t>(end - message.data())};
-  return writev(descriptor, &whole_message, 1);
-}
-
 int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const iovec& data) {
   fuse_notify_store_out body{
       .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.iov_len)};
@@ -111,6 +96,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
                       options.volume_name, options.directory);
   }
   self->mount_point_.emplace(options.directory, options.mount_target);
+  self->reply_thread_ = std::make_unique<ReplyThread>(loop, self->get_descriptor());
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(self->session_, &io, self->get_descriptor()) != 0 ||
       fcntl(self->get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
@@ -120,6 +106,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
 }
 
 FuseSession::~FuseSession() {
+  reply_thread_.reset();
   if (session_ != nullptr) {
     if (mount_point_ && !mount_point_->is_topmost_mount()) {
       close_without_unmount(get_descriptor());
@@ -156,6 +143,7 @@ bool FuseSession::handle_request() {
   if (header.opcode != FUSE_NOTIFY_REPLY) {
     affinity_.record_request(header);
   }
+  reply_thread_->record_request(header, affinity_.has_spare_cpu());
   if (request_observer_) {
     request_observer_->record_request(
         {header.unique, header.opcode, static_cast<pid_t>(header.pid)});
@@ -193,9 +181,9 @@ Time FuseSession::poll() {
     callback({});
   }
   end_killed_requests();
-  return (!postponed_requests_.empty() && handle_request()) || !callbacks.empty()
-             ? Time()
-             : interrupted_requests_.get_next_check_time();
+  const bool has_worked = (!postponed_requests_.empty() && handle_request()) || !callbacks.empty();
+  return std::min(reply_thread_->poll(),
+                  has_worked ? Time() : interrupted_requests_.get_next_check_time());
 }
 
 void FuseSession::end_killed_requests() {
@@ -334,8 +322,14 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.reply_observer_) {
     self.reply_observer_();
   }
-  return self.affinity_.send_reply(request_id, [=] {
-    return write_message(descriptor, {parts, static_cast<std::size_t>(part_count)});
+  return self.affinity_.send_reply(request_id, [&]() -> ssize_t {
+    const std::span<const iovec> message(parts, part_count);
+    if (self.reply_thread_->take_reply(request_id, message)) {
+      return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+    }
+    ShortMessage copy;
+    return copy.assign_parts(message) ? copy.write_to(descriptor)
+                                      : writev(descriptor, parts, part_count);
   });
 }
 

@@ -18,6 +18,7 @@
 #include "fuse/caller_affinity.h"
 #include "fuse/interrupted_requests.h"
 #include "fuse/mount_point.h"
+#include "fuse/reply_thread.h"
 #include "fuse/request_observer.h"
 #include "fuse/withdrawal_counter.h"
 #include "ramvol/error.h"
@@ -156,6 +157,7 @@ class FuseSession {
   std::function<void()> reply_observer_;
   std::unique_ptr<BlockMount> block_mount_;
   std::unique_ptr<AbortWatchdog> abort_watchdog_;
+  std::unique_ptr<ReplyThread> reply_thread_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
   bool clears_set_id_bits_ = false;
