@@ -12,7 +12,7 @@ unreadable file and for a call that /proc does not show. [The protocol](../../do
 | Join the two requests in the mount, and read /proc only when a first part arrives | The first part must be answered before it is saved. If no second follows, as at `RLIMIT_FSIZE` or after `EFAULT`, an unsaved write has returned. Not built |
 | Answer the query with a false capability, so that only a holder of the lock sends `FUSE_REMOVEXATTR` | It proves the lock, for two more requests in each write. Not built |
 
-So the mount still reads the caller's system call, for the offset. An append no longer depends on it.
+So the mount still reads the caller's system call, for the offset. An append no longer depends on it. [Small files](../measurements/request-cost.md) later ceased to need it.
 
 **Cost.** Microseconds for each of 2,500 appends of 10 KiB with `--async`, in three alternating runs on a machine with a load of 85 on 32 CPUs. These are too noisy for more than the direction.
 

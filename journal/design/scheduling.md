@@ -1,5 +1,7 @@
 # Where and when the mount and the daemons run
 
+[request-cost.md](../measurements/request-cost.md) adds a way to join a sleeping caller, and one reply thread.
+
 ## Problem
 
 With `--async` no call waits for the network, so a job's extra time is its 40,000 to 55,000 FUSE requests times the cost of one.
