@@ -43,6 +43,8 @@ the code of its time; [docs](../docs) describe the current product.
 ## The time of a job
 
 - [A mount of its own for private directories](design/private-mount.md)
+- [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
+- [The importer, and tar streams](design/import-and-export.md)
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)
 - [Fairness between tenants](design/tenant-fairness.md)
 - [Tenants in the root](design/tenants.md)
