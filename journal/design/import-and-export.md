@@ -34,4 +34,4 @@ Both grow in proportion to the files. tar needs 2.5 MiB at every size.
 | It normalizes names in a UTF-8 locale, and marks them as binary in the C locale | | The import runs in the C locale, and the export in UTF-8 |
 
 An independent review found the second, third and fourth, which the fuzzer could not: it compares an import with its own export. It did find that the format `{:?}` of fmt 9.1 fails an assertion on a truncated UTF-8 sequence,
-if the linker takes spdlog's copy of it. After that fix it ran 228,000 inputs in 20 minutes without a failure. Debian's libarchive is not instrumented, so the fuzzer has no coverage of it.
+if the linker takes spdlog's copy of it. After that fix it ran 228,000 inputs in 20 minutes without a failure, and 41,000 more with `pax_records.cc`. Debian's libarchive is not instrumented, so the fuzzer has no coverage of it.

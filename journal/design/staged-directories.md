@@ -74,7 +74,7 @@ A first profile, on loopback, had 1.05 s after tar's exit:
 | The walk, which opened each file once more | 0.3 | The verification now also reads the attributes, and the walk only lists directories |
 | Freeing the tmpfs, after the publication | 0.6 | The kernel now does it in the background. That work remains, and tmpfs's own time has none of it |
 
-Together the two changes took that time from 1.16 s to 0.55-0.73 s at 1.5 ms, though on different machines; they were not timed apart. One thread reads faster than the link sends, so only the verification is parallel.
+Together the two changes took that time from 1.16 s to 0.55-0.73 s at 1.5 ms, though on different machines; they were not timed apart. During the unpacking the uploading thread used about half a CPU, so only the verification is parallel.
 
 An event would be a cheaper proof than a digest, since every writable file reports its close before the remount can succeed. But events can be dropped, and a listener's own descriptors raise none. With the comparison removed,
 `test_early_upload_is_replaced_after_changes_without_an_event` publishes the old byte.

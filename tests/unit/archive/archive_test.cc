@@ -103,8 +103,9 @@ TEST(TarSource, RefusesAZeroedHeaderOfAMemberWithoutData) {
   const std::string zeros(kTarBlockBytes, '\0');
   const std::string file = make_member('0', "file", "data");
   const std::string long_name = make_member('L', "././@LongLink", "name");
-  for (const std::string& members :
-       {zeros + file, zeros + zeros + file, long_name + zeros + file, long_name + zeros}) {
+  const std::vector<std::string> cases = {zeros + file, zeros + zeros + file,
+                                          long_name + zeros + file, long_name + zeros};
+  for (const std::string& members : cases) {
     expect_refusal(file + members + get_end_marker(), "damaged header");
   }
 }
