@@ -6,6 +6,7 @@
 #include "api/client_stack.h"
 #include "base/error.h"
 #include "root_client/root_client.h"
+#include "wire/clocked_volume_io.h"
 
 namespace ramvol {
 namespace {
@@ -51,6 +52,20 @@ void create_tenants(ClientStack& stack, std::size_t tenant_count) {
   });
 }
 
+// Only its writer can seal the clone of a cache.
+void attach_and_seal(ClientStack& stack, const VolumeRoute& route,
+                     const std::function<void()>& finish) {
+  stack.get_data_client().attach(
+      {.route = route, .is_writer = true}, [finish](const Result<Attachment>& result) {
+        const Attachment writer = get_value_or_exit(result);
+        dynamic_cast<ClockedVolumeIo&>(*writer).release_with_action(
+            ReleaseAction::kSeal, [writer, finish](const Result<void>& seal) {
+              get_value_or_exit(seal);
+              finish();
+            });
+      });
+}
+
 // Publishes an empty version, which stores one page on each replica.
 void publish_key(ClientStack& stack, RootClient& root, const std::string& key,
                  const std::function<void()>& finish) {
@@ -63,10 +78,7 @@ void publish_key(ClientStack& stack, RootClient& root, const std::string& key,
   root.clone_cache({.keys = {key}, .default_size_bytes = kMiB, .ttl = 1min},
                    [&stack, publish](const Result<CacheClone>& clone) {
                      const VolumeRoute route = get_value_or_exit(clone).route;
-                     stack.get_data_client().seal_volume(route, {}, [=](const Result<void>& seal) {
-                       get_value_or_exit(seal);
-                       publish(route.volume_id);
-                     });
+                     attach_and_seal(stack, route, [=] { publish(route.volume_id); });
                    });
 }
 
