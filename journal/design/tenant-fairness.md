@@ -1,5 +1,7 @@
 # Fairness between tenants
 
+[Gateways](gateway.md#tenants) supersedes the rate limit and the figures of the flood.
+
 The target: a tenant that floods creations and writes at most doubles the 99th percentile of another tenant's job starts, and 10,000 tenants and 100,000 keys do not
 slow a start. All figures are from one shared VM with 32 cores, whose load average from other work is given. **No run had a quiet machine, so the first target is not shown.**
 
