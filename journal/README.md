@@ -15,6 +15,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Pages and paths that a mount's kernel keeps](design/reader-page-cache.md)
 - [Pushing changes to readers](design/pushed-changes.md)
 - [One session for each live reader](design/reader-sessions.md)
+- [Read leases, and one confirmation for each call](design/read-leases.md)
 - [A lease on names, and a fence in the recovery](design/root-lease.md)
 - [One confirmation for each system call](design/shared-confirmations.md)
 - [Extended attributes without a request for each write](design/extended-attributes.md)

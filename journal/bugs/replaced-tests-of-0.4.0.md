@@ -7,7 +7,7 @@ The verdicts come from reading, except where a run is named.
 
 | Test | What was lost | State |
 |---|---|---|
-| The history checker, for a reader's `sendfile` | It is compared only with acknowledged writes, and may succeed for 1.75 s without a majority. 0.3.0 required a linearizable answer: as root always, and otherwise after a new `open`. The removal of fanotify explains that for a descriptor that stays open, and the changelog says so. But the exception also covers a `sendfile` after a new `open`, and no expected failure shows the older answer | Open. A record must say whether its descriptor was new |
+| The history checker, for a reader's `sendfile` | It is compared only with acknowledged writes, and may succeed for 1.75 s without a majority. 0.3.0 required a linearizable answer: as root always, and otherwise after a new `open`. The removal of fanotify explains that for a descriptor that stays open, and the changelog says so. But the exception also covers a `sendfile` after a new `open`, and no expected failure shows the older answer | Restored by [read leases](../design/read-leases.md): each `sendfile` must be linearizable again. Still open: it may succeed for 1.75 s without a majority, also after a new `open` |
 | The simulator's bound on a write | Seeds 169 and 2922 took 9.6 and 13.6 s, because a write now [waits while its queue moves](../design/renewal-rounds.md). They pass since the bound counts from the write's first complete transmission. That excused any delay before it, of any length, whether or not a payload moved | Tightened: at most twice the bound. Still open: a write that an outage keeps from being sent may take that long, although P4 allows 10 s |
 | `LinkFairness`, new in 0.4.0 | The small tenant's minimum fell from 2/5 of the bytes to 1/8 when the test got a real uplink and downlink. With 16 volumes, turns by volume alone give 1/16 | Open. The link is [divided for each connection](../design/tenant-fairness.md), as the docs say |
 | `test_end_of_file_is_not_reported_without_a_majority` | It now sleeps for a lease first. Without fanotify, the end of a file for `sendfile` and asynchronous reads depends on that lease, and so on clocks, also for root | By design, but no test shows an asynchronous read that is current without the lease |

@@ -43,6 +43,9 @@ class TokenHolderRun {
         cluster_.advance_time(10ms);
         connect_to_nodes();
         break;
+      case 3:
+        send_lease_poll(node_index);
+        break;
       default:
         send_request(node_index);
     }
@@ -79,6 +82,25 @@ class TokenHolderRun {
     const std::string payload(reader_.read_byte(), kTokenHolderByte);
     connection.send_frame(
         type, std::string(to_string_view(reader_.read_bytes(reader_.read_byte()))), payload);
+  }
+
+  void send_lease_poll(std::size_t node_index) {
+    const LeasePoll poll{
+        .holder_id = reader_.read_number({1, 2}),
+        .sequence = reader_.read_number({++poll_count_, 1}),
+        .flags = reader_.read_byte(),
+        .send_time = Time(Duration(reader_.read_number({0, INT64_MAX}))),
+        .raft_term = RaftTerm{reader_.read_number({1})},
+        .dropped_index = reader_.read_number({0, 4, INT64_MAX}),
+        .followed_streams = {reader_.read_number({0}), reader_.read_number({0, INT64_MAX})}};
+    BodyBuffer trailer;
+    append_bytes(trailer, get_record_bytes(poll));
+    append_bytes(trailer, reader_.read_bytes(reader_.read_byte() / 8));
+    connections_[node_index].send_request(
+        {.volume_id = volume_id_,
+         .replica_id = ReplicaId{static_cast<std::uint32_t>(node_index + 1)},
+         .type = RequestType::kPollLease},
+        trailer, {});
   }
 
   // Gives a write its payload and the matching checksums, which the fuzzer could not guess.
@@ -129,6 +151,7 @@ class TokenHolderRun {
       cluster_.add_client({.principal = Principal::make_volume_holder(volume_id_, is_read_only_)});
   std::deque<RawConnection> connections_;
   std::uint64_t write_count_ = 0;
+  std::uint64_t poll_count_ = 0;
 };
 
 }  // namespace

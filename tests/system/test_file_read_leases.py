@@ -10,6 +10,7 @@ import pytest
 from harness.files import read_mapping
 from harness.front_ends import export_volume, mount_volume
 from harness.guest import EMULATION_FACTOR, requires_native_speed, scale_count
+from harness.monitor import Monitor
 from harness.processes import kill_processes, pause_processes
 from harness.programs import assert_error
 from harness.waiting import assert_duration_below, repeat_in_background
@@ -125,6 +126,8 @@ def test_only_a_killed_reader_delays_the_writer(cluster, writer, leased_reader):
     with assert_duration_below(LEASE_SECONDS + NO_WAIT_SECONDS, "three writes"):
         for contents in (b"one", b"two", b"new"):
             overwrite_file(writer.path / "file", contents)
+    series = f'ramvol_node_expired_read_leases_total{{node="{cluster.get_leader("files")}"}}'
+    Monitor(cluster).wait_for_metric(series, 1)
     assert writer.stop() == 0
 
 

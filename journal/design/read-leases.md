@@ -1,0 +1,36 @@
+# Read leases, and one confirmation for each call
+
+**Problem.** Reading 2,500 files of a live volume took 61 s at a round trip of 1.5 ms, and as long again the second time. Each of 18 requests for a file was confirmed.
+Since fanotify went, a reader's `sendfile` could also return a page that was older than another reader's `read`. [The design](../../docs/design/read-leases.md) has the protocol.
+
+## Where a write waits
+
+| Option | Result |
+|---|---|
+| An invalidated index beside the commit index | Verdicts, retried verdicts, leader, follower and witness reads would each need a check, and followers would need the index. The notice would follow the commit, which adds a round trip. Not built |
+| The writer waits, as for sessions | Other readers see the write meanwhile. That was the cause of the old `sendfile`. Not built |
+| **The leader holds back the commit index** | One `min()`. No read path changes, so clients of 0.3.0 wait too, and the notice travels beside the replication |
+
+The cost is that later entries wait behind such a write. A paused reader with cached pages of an overwritten file now also delays a concurrent rename, once, by 1.76 s in the test. The prefix rule needs that: a reader that sees the rename must see the overwrite.
+At first a new leader waited on every stream for each holder. That delayed a `mkdir` after a failover for any dead reader with a mapping, so the record now has an interval of streams.
+
+## What a notice names
+
+The leader sees only streams, and a rename is bytes in the journal. The writer could list the inodes, but one of 0.3.0 does not. The leader could decode the journal, but it is a page store. So the notice carries the frames, and the holder decodes them.
+It follows both journal streams: tracking the live one fails under a pipelined writer, because the tree never catches up with a pending switch.
+
+The lease has its own poll. A session's poll waits for the leader's first commit and for registrations, and a notice may wait for neither. NBD and the library also have no session.
+
+The second read comes from the mount's memory, not from kept kernel pages. With attribute timeouts of zero a cached `read` sends `FUSE_GETATTR`, so both need one request, and direct reads stay atomic.
+
+## Wrong guesses
+
+- The model's first two violations were its own: its deposed leader knew less than its log, and then more than its record.
+- A page read waited for the lease, whose return waited for a drop of pages, which waited for that read. It gave `EIO` after a pause. A read for which a drop waits is now answered at once.
+- The deletion of an orphan is a write to its stream, so its notice dropped the pages of a running program. Orphans are now skipped.
+- Sizes cannot join the lease. A raised size would reach a concurrent `lseek`, and the true one is not committed yet. So the size that `sendfile` uses still follows only acknowledged changes.
+
+## Readers without a lease
+
+P3 needs one confirmation for each system call, and `cksum` makes four for a file: `open`, `fstat` and two `read`. No request shows its call, and an `open` with `O_PATH` followed by `fstat` sends the requests of one `stat`.
+So the mount compares the thread's registers and path, and predicts the walk. On loopback that inspection costs more than it saves: 3.5 against 2.0 s in the quieter of two noisy pairs of runs. It is used while a confirmation takes over 150 µs.
