@@ -27,6 +27,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A copy from a node whose clock had jumped admitted a successor early](bugs/copied-grant-age-from-a-jumped-clock.md)
 - [Leads of the core](bugs/leads-of-the-core.md)
 - [A split read was torn while its thread waited for a CPU](bugs/split-read-of-a-runnable-thread.md)
+- [A reader's kernel got its true size back before the reader had a lease](bugs/size-updated-without-a-lease.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)
 - [Unlinked files and listings under change](design/orphans-and-listings.md)
 - [Checkpoints and renewals that block nothing](design/checkpoints.md)

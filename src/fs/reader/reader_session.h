@@ -61,6 +61,10 @@ class ReaderSession {
   // The second ignores the TreeLease.
   [[nodiscard]] Time get_expiry_time(LogIndex log_index) const;
   [[nodiscard]] Time get_session_expiry_time(LogIndex log_index) const;
+  // Returns whether the leader makes a change to a registered inode wait for this reader.
+  [[nodiscard]] bool has_session_lease() const {
+    return channel_.get_time() < get_session_expiry_time(notice_.position.write_index);
+  }
   [[nodiscard]] LogIndex get_current_index() const { return current_index_; }
   // Returns nothing unless an answer has shown that the log has the present session.
   [[nodiscard]] std::optional<std::uint64_t> find_session_id() const {

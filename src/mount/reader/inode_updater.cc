@@ -257,9 +257,11 @@ void InodeUpdater::start_next_update() {
     const InodeId inode_id = queued_ids_.front();
     queued_ids_.pop_front();
     active_request_ = std::move(queued_requests_.extract(inode_id).mapped());
-    file_system_.get_known_tree([this, inode_id](const FileResult<const FileTree*>& tree) {
-      start_update(inode_id, tree);
-    });
+    const auto start = std::bind_front(&InodeUpdater::start_update, this, inode_id);
+    // An update undoes the raised size of an expiry, so the next write must wait for this reader.
+    const bool needs_lease =
+        view_.is_open(inode_id) && !is_stopping_ && !reader_session_.has_session_lease();
+    needs_lease ? reader_session_.confirm_by_poll(start) : file_system_.get_known_tree(start);
   }
 }
 
