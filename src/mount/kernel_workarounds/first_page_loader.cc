@@ -78,14 +78,14 @@ void FirstPageLoader::load_last_page(InodeId inode_id, pid_t thread_id, const Ha
   const std::uint64_t tail_offset = size - size % getpagesize();
   const Handler fallback = [=, this] { inspect_call(inode_id, thread_id, handler); };
   const auto load_tail = [=, this](Bytes cached_bytes) {
-    if (get_file_size(mount_, inode_id) != size || cached_bytes.size() < tail_offset) {
-      fallback();
-    } else if (cached_bytes.size() == size) {
+    const bool has_whole_pages =
+        get_file_size(mount_, inode_id) == size && cached_bytes.size() >= tail_offset;
+    if (has_whole_pages && cached_bytes.size() == size) {
       handler();
-    } else if (mount_.file_system->is_file_cached(inode_id)) {
+    } else if (has_whole_pages && mount_.file_system->is_file_cached(inode_id)) {
       load_absent_page(inode_id, tail_offset, thread_id, handler, fallback);
     } else {
-      fallback();  // Most calls do not need that page, so it is not worth a round trip.
+      fallback();  // Most calls do not need the last page, so it is not worth a round trip.
     }
   };
   const std::uint64_t filled_size =
