@@ -15,8 +15,8 @@ namespace {
 
 // A job creates at most a few thousand files in this time, far fewer than the spare inodes.
 constexpr Duration kStagingPollInterval = 10ms;
-// A descendant counts as idle only after twice this time.
-constexpr Duration kMaxSearchInterval = 250ms;
+// Between two searches of /proc without an open or a close. They take at most a tenth of the time.
+constexpr Duration kMinSearchInterval = 250ms;
 constexpr Duration kFreezeTimeout = 30s;
 
 bool has_reached_limit(TmpfsCounts usage, TmpfsCounts limits) {
@@ -162,9 +162,10 @@ DirectoryActivity StagedDirectory::get_activity() const {
   // A file that is closed during the search is then among the changes.
   const Time now = read_boot_clock();
   if (!open_gate_ || open_gate_->has_open_since(search_time_) ||
-      activity_.last_change_time >= search_time_ || now - search_time_ >= kMaxSearchInterval) {
+      activity_.last_change_time >= search_time_ || now >= next_search_time_) {
     search_time_ = now;
     activity_.has_writable_files = find_writable_file();
+    next_search_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
   }
   read_changes(is_first_call ? poll_time_ : read_boot_clock());
   activity_.has_pending_request = open_gate_ && open_gate_->has_open_since(now);

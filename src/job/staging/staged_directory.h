@@ -65,6 +65,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   // The open and the close of each writable file that was closed after the command's exit.
   mutable std::vector<std::pair<Time, Time>> write_intervals_;
   mutable Time search_time_;  // Of the last find_writable_file().
+  mutable Time next_search_time_;
   mutable bool is_watching_writes_ = false;
   mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit.
   mutable bool is_activity_current_ = false;     // The loop has not run since it was read.
