@@ -63,3 +63,24 @@ The guess was that no opens would save a third, which is their share. But a file
 
 Holding changes for 1 s or 4 MiB changed no job's time here, where the link carries 1 GB/s. It is for slow links: in `private_volume_test.cc`, a removed file of 3 MiB sends under 4 KiB, and one of 24 MiB behind a stalled link under 9 MiB.
 Before, only the data of the last batch was withdrawn, and an output was sealed with every file that its job had removed in its last 30 s.
+
+## Results, and the limit that remains
+
+`bench/jobs.py --no-clean-up` on four CPUs of a shared VM, with an emulated round trip of 1.5 ms, before the mount had a reply thread. Seconds, as the median and range of three alternating runs.
+The machine's other CPUs were busy. An earlier series gave 1.19 and 1.12 times the tmpfs time with root.
+
+| Job in a cache | tmpfs | Private mount | Ratio | Target |
+|---|---|---|---|---|
+| `node` | 3.32 (3.12-3.73) | 4.50 (4.22-4.63) | 1.36 | 1.1 |
+| `python` | 5.00 (4.65-5.31) | 6.10 (6.02-6.44) | 1.22 | 1.1 |
+| `node`, without root | 3.18 (3.02-3.44) | 4.72 (3.92-4.97) | 1.48 | 1.3 |
+| `python`, without root | 4.97 (4.88-5.32) | 6.65 (5.92-7.96) | 1.34 | 1.3 |
+| `unpack`, scaled down to 20,000 files. Version 0.3.0 took 23.5 (22.6-24.0) | 0.69 (0.57-0.70) | 3.21 (2.87-3.36) | 4.7 | 3 |
+
+In single traced runs of tools that were not tuned to, `go` took 1.09 times its tmpfs time, `cargo` 1.34 and `pnpm` 1.76, with 130,000 requests. The mount's peak memory for 50,000 new files was 120 MiB.
+
+The time is the count of requests times 15 to 33 µs. `tar` needs seven for a file: `LOOKUP`, `CREATE`, three of `WRITE`, `SETATTR` and `RELEASE`. In its profile, 28% is context switches and wake-ups,
+22% the mount's user space, in which no function has 3%, and the rest the kernel's work on both sides. With no user space at all it would take 3.7 times the tmpfs time, so only a [staged directory](staged-directories.md) can reach 3.
+
+With a cache of 1 GB in 50,000 files, a job that reads a few starts in 0.04 s and ends in 0.03 s. One that reads all takes 4.3 s for that, and 5.0 s in all, against 3.0 s with an archive. Its end takes 0.68 s, which misses the target of 0.25 s.
+After 50,000 new files the end took 0.37 s, of which two thirds were the unmount's freeing of inodes. Unmounting on a second thread would overlap that with the index and the seal, and was not built.
