@@ -49,6 +49,21 @@ A CPU whose only thread has `SCHED_IDLE` counts as idle, so that reply now wakes
 **The reply thread.** With concurrent callers, the interrupt inside each reply was about half of the serving thread's time. [Earlier reply threads](mount-latency.md) wrote every reply, and starved on busy CPUs. This one gets a reply only while
 requests are queued, and only if it is polling; the loop takes back one that has waited for 100 µs. It costs up to one more CPU during such a burst, and needs four CPUs.
 
+## The result
+
+Seconds with `--async` and an emulated round trip of 1.5 ms, as the median and range of three alternating runs of `bench/jobs.py`. Other CPUs of the machine were busy. The column of 0.4.0 includes all its other changes.
+
+| Job | tmpfs | 0.3.0 | 0.4.0 | Times tmpfs | Target |
+|---|---|---|---|---|---|
+| `cxx` | 3.21 (3.14-3.42) | 7.18 (6.94-7.58) | 6.46 (6.05-7.83) | 2.0 | 1.6 |
+| `node` | 3.28 (3.09-3.50) | 8.55 (8.32-9.07) | 8.43 (8.20-8.50) | 2.6 | 1.6 |
+| `python` | 5.05 (4.29-5.25) | 11.6 (11.2-12.3) | 11.3 (9.87-11.5) | 2.2 | 1.6 |
+| A fifth of `unpack` | 0.35 (0.26-0.36) | 10.8 (10.4-11.8) | 3.73 (3.50-3.97) | 10.6 | 8 |
+| 6% of `unpack-parallel`, on busy CPUs and without root | 0.10 (0.09-0.11) | 3.93 (3.91-4.03) | 3.06 (2.37-3.14) | 31 | |
+
+Every target is missed, and the ranges of the three whole jobs overlap those of 0.3.0. Most of their requests come either from one caller that was already joined, or from concurrent callers that do not saturate the mount.
+Each of those requests still costs two wake-ups of idle CPUs.
+
 ## Tried, or not built
 
 | Idea | Result |
