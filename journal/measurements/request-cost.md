@@ -61,8 +61,8 @@ Seconds with `--async` and an emulated round trip of 1.5 ms, as the median and r
 | A fifth of `unpack` | 0.35 (0.26-0.36) | 10.8 (10.4-11.8) | 3.73 (3.50-3.97) | 10.6 | 8 |
 | 6% of `unpack-parallel`, on busy CPUs and without root | 0.10 (0.09-0.11) | 3.93 (3.91-4.03) | 3.06 (2.37-3.14) | 31 | |
 
-Every target is missed, and the ranges of the three whole jobs overlap those of 0.3.0. Most of their requests come either from one caller that was already joined, or from concurrent callers that do not saturate the mount.
-Each of those requests still costs two wake-ups of idle CPUs.
+Every target is missed, and the ranges of the three whole jobs overlap those of 0.3.0. Most of their requests come from one caller that was already joined, or from concurrent callers.
+The steps of the latter did not gain, not even `compileall`, which saturates the mount (1.74 against 1.76 s); that is not explained. The reply thread's own gain above was measured before it got its backoff of 20 ms.
 
 ## Tried, or not built
 
