@@ -67,7 +67,7 @@ Before, only the data of the last batch was withdrawn, and an output was sealed 
 ## Results, and the limit that remains
 
 `bench/jobs.py --no-clean-up` on four CPUs of a shared VM, with an emulated round trip of 1.5 ms, before the mount had a reply thread. Seconds, as the median and range of three alternating runs.
-The machine's other CPUs were busy. An earlier series gave 1.19 and 1.12 times the tmpfs time with root.
+The machine's other CPUs were busy. An earlier series gave 1.19 and 1.12 times the tmpfs time with root. With the reply thread, `node` without root took 1.49 times.
 
 | Job in a cache | tmpfs | Private mount | Ratio | Target |
 |---|---|---|---|---|
