@@ -27,4 +27,9 @@ The first two steps, and the warning to followers, must stay unconditional: they
 
 **What remains.** A cut of 0.2 to 1 s looks exactly like a retransmission, so a series of short cuts can still lower a budget to its minimum.
 
+**One cut is no longer enough.** After unrelated changes, seed 302460 failed again: with budgets near their minimum, a read took 19.3 s. The first attempt demanded 0.25 s more progress for each reconnection before a call may outlast 10 s.
+That ended this read, but another then took 11.0 s with 2.9 s of real progress, so it was dropped. A floor now falls below 128 KiB only beside two late pongs that are 50 ms to 1 s apart, since the end of one cut releases its pongs together.
+In the 413 seeds of `seeds.txt`, a loss left a floor below 32 KiB 116 times, against 161 with one such pong. `cap-upgrade` on 40 nodes passed the 32 new seeds 301 to 332.
+Seed 302460 passes, but that is no evidence: its execution has changed, and it also passed with the threshold of one. Several short cuts within a second still have the old effect.
+
 **Tests.** `LateTimeout.IsNotCausedBySaturationWithoutProgress`, `FailingPeers.*` and `CongestionLimitTest.StaysUsableIfPeersFailBesideJitter`.

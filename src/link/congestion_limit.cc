@@ -20,8 +20,10 @@ void CongestionLimit::record_arrival(std::uint64_t byte_count) {
 void CongestionLimit::record_round_trip(Duration round_trip_time, Time now) {
   pong_time_ = now;
   base_delay_ = std::min(base_delay_, round_trip_time);
-  if (round_trip_time >= tuning_.silence_timeout && round_trip_time < tuning_.congestion_memory) {
-    retransmission_time_ = now;
+  // The end of one short cut releases several such pongs at once, which count as one.
+  if (round_trip_time >= tuning_.silence_timeout && round_trip_time < tuning_.congestion_memory &&
+      now - 2 * tuning_.target_delay > retransmission_time_) {
+    previous_retransmission_time_ = std::exchange(retransmission_time_, now);
   }
   floor_bytes_ = std::exchange(is_starting_, false) &&
                          round_trip_time < tuning_.target_delay * tuning_.free_link_load
@@ -84,8 +86,9 @@ void CongestionLimit::record_lost_ping(std::size_t peer_count, Time now) {
       now - tuning_.silence_timeout > loss_time_) {
     previous_loss_time_ = std::exchange(loss_time_, now);
     // TCP soon repeats a ping that a full buffer has dropped. A peer that has failed answers much
-    // later or never, and such failures alone must not leave a healthy link at its minimum.
-    const std::uint64_t min_bytes = now - tuning_.congestion_memory < retransmission_time_
+    // later or never, and such failures alone must not leave a healthy link at its minimum. Nor
+    // must one short cut, so that needs two repeated pings.
+    const std::uint64_t min_bytes = now - tuning_.congestion_memory < previous_retransmission_time_
                                         ? tuning_.min_budget_bytes
                                         : std::min(floor_bytes_, tuning_.initial_budget_bytes);
     floor_bytes_ = std::max(floor_bytes_ / tuning_.floor_loss_divisor, min_bytes);

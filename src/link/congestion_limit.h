@@ -68,6 +68,7 @@ class CongestionLimit {
   Time previous_loss_time_ = Time::min();
   Time pong_time_ = Time::min();
   Time retransmission_time_ = Time::min();  // Of the latest pong that TCP seems to have repeated.
+  Time previous_retransmission_time_ = Time::min();
   Time survey_time_{};  // Of the latest survey, or of a later round trip that was in time.
   int survey_count_ = 0;
   std::uint64_t arrived_bytes_ = 0;  // Since survey_time_.

@@ -54,6 +54,19 @@ TEST_F(CongestionLimitTest, StaysUsableIfPeersFailBesideJitter) {
   EXPECT_GE(limit.get_bytes(), tuning.initial_budget_bytes);
 }
 
+TEST_F(CongestionLimitTest, StaysUsableAfterOneShortCutBesideJitter) {
+  answer_pings(1ms, 100ms);
+  for (int count = 0; count < 5; ++count) {
+    answer_pings(50ms, 200ms);
+    for (int pong_count = 0; count == 2 && pong_count < 3; ++pong_count) {
+      limit.record_round_trip(300ms, now);
+    }
+    limit.record_lost_ping(kPeerCount, now);
+  }
+  answer_pings(50ms, 100ms);
+  EXPECT_GE(limit.get_bytes(), tuning.initial_budget_bytes);
+}
+
 TEST_F(CongestionLimitTest, TakesNoStallOfTheMachineForALoss) {
   answer_pings(1ms, 100ms);
   answer_pings(50ms, 1s);
