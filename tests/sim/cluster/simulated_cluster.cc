@@ -15,7 +15,7 @@ TraceLevel get_default_trace_level() {
   return std::string_view(value) == "2" ? TraceLevel::kFrames : TraceLevel::kEvents;
 }
 
-SimulatedCluster::SimulatedCluster(ClusterOptions options)
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),
       random_(options.seed),
       scheduler_(options.trace_level),

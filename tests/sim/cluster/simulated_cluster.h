@@ -68,7 +68,7 @@ struct VolumeOptions {
 class SimulatedCluster {
  public:
   // Returns once every daemon runs and, with a root, is up.
-  explicit SimulatedCluster(ClusterOptions options);
+  explicit SimulatedCluster(const ClusterOptions& options);
   ~SimulatedCluster();
 
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }

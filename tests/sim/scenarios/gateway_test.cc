@@ -8,7 +8,8 @@ namespace ramvol::sim {
 namespace {
 
 struct GatewayScenario : TenantScenario {
-  explicit GatewayScenario(ClusterOptions options = {.node_count = 7}) : TenantScenario(options) {}
+  explicit GatewayScenario(const ClusterOptions& options = {.node_count = 7})
+      : TenantScenario(options) {}
 
   Caller add_local_client(Principal principal = Principal::make_node()) {
     return {&cluster.add_client({.principal = std::move(principal), .colocated_node = &gateway})};

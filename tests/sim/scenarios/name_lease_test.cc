@@ -14,7 +14,8 @@ using testing::HasSubstr;
 
 // Node 0 to 4 are the root voters, and node 0 leads.
 struct LeaseScenario : CloneScenario {
-  explicit LeaseScenario(ClusterOptions options = {.node_count = 11}) : CloneScenario(options) {
+  explicit LeaseScenario(const ClusterOptions& options = {.node_count = 11})
+      : CloneScenario(options) {
     cluster.advance_time(2s);
     // A change starts with a probe, from whose answer the operator learns of the nodes that have
     // joined since `cluster init`.

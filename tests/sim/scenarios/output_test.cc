@@ -256,6 +256,7 @@ TEST_P(OutputUnderFault, LeavesTheOldVolumeOrOneNewOneAndGivesTrueAnswers) {
     SimulatedNode& node = random.draw_boolean(0.7) ? cluster.get_leader(scenario.get_root_id())
                                                    : cluster.get_leader(output_ids[0]);
     std::vector<PendingResult<void>> publications;
+    publications.reserve(clients.size());
     for (std::size_t index = 0; index < clients.size(); ++index) {
       publications.push_back(clients[index]->call_root(&RootClient::publish_output, "artifact",
                                                        output_ids[index], Duration()));

@@ -25,7 +25,7 @@ T get_or_throw(Result<T> result) {
 
 }  // namespace
 
-RootScenario::RootScenario(ClusterOptions options) : cluster(add_root(options)) {}
+RootScenario::RootScenario(const ClusterOptions& options) : cluster(add_root(options)) {}
 
 RootScenario::~RootScenario() {
   if (std::uncaught_exceptions() == 0 && !testing::Test::HasFailure()) {

@@ -23,7 +23,7 @@ struct LoadedVolume {
 };
 
 struct RootScenario {
-  explicit RootScenario(ClusterOptions options = {.node_count = 7});
+  explicit RootScenario(const ClusterOptions& options = {.node_count = 7});
   ~RootScenario();
 
   // For example: call_root(&RootClient::delete_volume, "name").
