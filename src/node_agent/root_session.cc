@@ -167,6 +167,9 @@ void RootSession::handle_leader(const Path& path) {
   // A leader that answers a probe may only be busy, and a new session would add to its load.
   if (connection_id_ == kNoConnection || path != leader_path_ || is_session_broken()) {
     open_session(path);
+  } else {
+    stall_time_ =
+        std::min(stall_time_, runtime_.get_time() + ControlTuning::kLeaderConfirmationTimeout);
   }
 }
 
@@ -237,6 +240,7 @@ void RootSession::close_session() {
   lease_request_time_ns_.reset();
   refresh_id_ = 0;
   busy_end_time_ = {};
+  stall_time_ = kNever;
   if (std::exchange(is_accepted_, false)) {
     session_observer();
   }
@@ -286,6 +290,7 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
   if (!envelope) {
     return;
   }
+  stall_time_ = kNever;
   if (envelope->has_leader_status()) {
     busy_end_time_ = envelope->leader_status().is_busy()
                          ? runtime_.get_time() + ControlTuning::kLeaderStatusLifetime

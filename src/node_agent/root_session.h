@@ -50,8 +50,11 @@ class RootSession final : private ConnectionHandler {
 
   [[nodiscard]] bool is_accepted() const { return is_accepted_; }
   [[nodiscard]] bool is_leader_busy() const { return runtime_.get_time() < busy_end_time_; }
-  // Returns false if a search for the leader is finding no majority of the root's voters.
-  [[nodiscard]] bool may_reach_leader() const { return finder_.may_reach_quorum(); }
+  // Returns false if a search for the leader is finding no majority of the root's voters, or if
+  // only the session is silent, as on a path that drops large packets.
+  [[nodiscard]] bool may_reach_leader() const {
+    return finder_.may_reach_quorum() && runtime_.get_time() < stall_time_;
+  }
   // Requires an accepted session.
   void send_request(const control::Envelope& envelope);
   // Searches for the leader at once, and keeps the session if that finds the same one.
@@ -118,6 +121,7 @@ class RootSession final : private ConnectionHandler {
   Time heartbeat_time_{};
   Time overload_end_time_{};
   Time busy_end_time_{};
+  Time stall_time_ = kNever;  // Set if the leader has answered a probe since the last frame.
   Time lease_end_time_ = Time::min();
   std::uint64_t lease_epoch_ = 0;
   std::optional<std::int64_t> lease_request_time_ns_;  // Of this session.

@@ -131,6 +131,20 @@ TEST_F(Gateways, ReportARootWithoutAMajorityAsNoQuorum) {
   }
 }
 
+TEST_F(Gateways, AreBypassedIfTheirPathDropsLargeAnswers) {
+  ASSERT_EQ(create_volumes("volume", 30, 64 * kKiB), 30);
+  cluster.advance_time(1s);
+  network.block_large_packets(leader, gateway);
+  const SimulatedTime start_time = cluster.get_time();
+
+  const auto volumes = add_local_client().call_root(&RootClient::list_volumes);
+
+  ASSERT_OK(volumes);
+  EXPECT_EQ(volumes->size(), 30);
+  EXPECT_LT(cluster.get_time() - start_time, 3s);
+  network.heal_partitions();
+}
+
 TEST(LocalNode, OfAnotherClusterWithTheSameSecretIsNoGateway) {
   NewNodes fleet(6);
   ASSERT_OK(fleet.add_client(0, 3).call_root(&RootClient::init_cluster).wait_for_result());
