@@ -41,6 +41,10 @@ def build_host_prefix(name: str) -> list[str]:
     return ["nsenter", f"--net=/run/netns/{name}"]
 
 
+def run_ip_commands(prefix: list[str], commands: list[str]) -> None:
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
 def create_host(name: str, address: str) -> None:
     """Connect a new network namespace to this process's, which routes between all of them."""
     router_commands = [
@@ -51,9 +55,8 @@ def create_host(name: str, address: str) -> None:
         f"route add {address} dev {name} src {ROUTER_ADDRESS}"]
     host_commands = ["link set uplink addrgenmode none arp off", "link set uplink up",
                      "link set lo up", f"address add {address}/16 dev uplink"]
-    for prefix, commands in (([], router_commands), (build_host_prefix(name), host_commands)):
-        subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True,
-                       check=True)
+    run_ip_commands([], router_commands)
+    run_ip_commands(build_host_prefix(name), host_commands)
 
 
 class RoutedCluster:
@@ -72,24 +75,25 @@ class RoutedCluster:
         for index, address in enumerate(addresses):
             name = f"node-{index}"
             create_host(name, address)
-            with (directory / f"{name}.log").open("w") as log_file:
+            log_path = directory / f"{name}.log"
+            with log_path.open("w") as log_file:
                 anchor = subprocess.Popen(
                     [*build_host_prefix(name), f"{self.program}-anchor", "--name", name,
                      "--failure-domain", name, "--listen", f"{address}:{PORT}",
-                     "--secret-file", directory / "secret", "--segment-size", "64GiB",
+                     "--secret-file", str(directory / "secret"), "--segment-size", "64GiB",
                      "--allow-overcommit", *(f"--seed={seed}" for seed in seeds)],
                     stdout=subprocess.PIPE, stderr=log_file)
             if not anchor.stdout or not anchor.stdout.readline():
-                raise BenchmarkError(f"{name} did not start: {Path(log_file.name).read_text()}")
+                raise BenchmarkError(f"{name} did not start: {log_path.read_text()}")
             if index == SEED_COUNT - 1:
                 run_command(self.program, "cluster", "init")
-        wait_until(lambda: sum(node["state"] == "up" for node in self.list_nodes()) == node_count,
-                   "all nodes were up")
+        wait_until(lambda: len(self.list_running_nodes()) == node_count, "all nodes were up")
         run_command(self.program, "run", "--size", "4MiB", "--cache", f"main:{directory}/main",
                     "--", "touch", directory / "main" / "file")
 
-    def list_nodes(self) -> list[dict[str, Any]]:
-        return list(json.loads(run_command(self.program, "node", "list", "--json")))
+    def list_running_nodes(self) -> list[dict[str, Any]]:
+        nodes = json.loads(run_command(self.program, "node", "list", "--json"))
+        return [node for node in nodes if node["state"] == "up"]
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -134,7 +138,7 @@ def compute_quantile(values: list[float], fraction: float) -> float:
 
 def measure_load(cluster: RoutedCluster, options: argparse.Namespace, rate: float,
                  name_prefix: str) -> None:
-    nodes = [node for node in cluster.list_nodes() if node["state"] == "up"]
+    nodes = cluster.list_running_nodes()
     leader_pid = next(node["daemon_pid"] for node in nodes if node["root_leader"])
     for node in nodes:
         os.sched_setaffinity(node["daemon_pid"],
@@ -206,8 +210,8 @@ def main() -> None:
     os.sched_setaffinity(0, options.cpus[1:])
     cluster = RoutedCluster(options.build, options.nodes)
     # This opens the connections within each cell.
-    JobLoad(options.driver, [node["name"] for node in cluster.list_nodes()], "warm", rate=0,
-            burst_count=20 * options.nodes, arguments=[]).wait_for_results()
+    JobLoad(options.driver, [node["name"] for node in cluster.list_running_nodes()], "warm",
+            rate=0, burst_count=20 * options.nodes, arguments=[]).wait_for_results()
     with restrict_cpus(options.cpus[:1]):
         for _ in range(options.leader_competitors):
             subprocess.Popen([sys.executable, "-c", "while True: pass"])

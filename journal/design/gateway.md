@@ -35,6 +35,7 @@ Fewer packets need a relay for each cell, or placement by cells. Neither is buil
 - With the oldest call first, all creations of a burst preceded its deletions and publications. Twice the load then gave 87% of the throughput.
 - With 16,384 deleted records, 1,309 retries of the burst of 40,000 got `unknown_outcome` after a pause. Starting retries first did not suffice at a smaller scale, so the root now keeps 65,536.
 - Placing no replica on a busy leader unbalanced a small, full fleet until creations failed. Only an overloaded leader is avoided.
+- A path that drops large packets stalled a session but passed its probes, so the gateway kept its clients until they failed. It now sends them elsewhere. The session itself is replaced only after 6 s.
 - Voters with a sixtieth of a core, on 40 nodes, failed jobs in failovers. That was not repeated after the fixes above.
 
 Not built: a gateway that advances the leader's clock, which would make the fence depend on its own; and renewing deadlines in place, which needs more state than returning the attempt.
@@ -51,3 +52,12 @@ The limit of 2,000 requests per second applied once any tenant existed. It now n
 | 8 and 8 clients | 55.5; 56.5 | 111.7; 145.7 |
 
 The last row misses the factor of two. Its 16 processes also compete with the jobs for the cores. Local writes still have no limit for each tenant.
+
+`bench/tenants.py scale` with 10,000 tenants and one key each, on five nodes and the same 8 cores, in three rounds of 100 alternating starts:
+
+| Cluster | p50, ms | p99, ms |
+|---|---|---|
+| Empty | 25.6; 26.9; 28.0 | 34.8; 36.6; 35.1 |
+| Full | 30.5; 29.8; 30.2 | 77.1; 76.0; 88.8 |
+
+So the start is slower. Each node has 6,000 replicas there, against 113 in the design fleet, and scans all of them every 200 ms. That is the likely cause, but no profile confirms it. 100,000 keys were not run.
