@@ -34,3 +34,18 @@ The second read comes from the mount's memory, not from kept kernel pages. With 
 
 P3 needs one confirmation for each system call, and `cksum` makes four for a file: `open`, `fstat` and two `read`. No request shows its call, and an `open` with `O_PATH` followed by `fstat` sends the requests of one `stat`.
 So the mount compares the thread's registers and path, and predicts the walk. On loopback that inspection costs more than it saves: 3.5 against 2.0 s in the quieter of two noisy pairs of runs. It is used while a confirmation takes over 150 µs.
+
+## Figures
+
+From `bench/jobs.py` on eight reserved CPUs of a busy VM, with the leader on the job's host. Each is one run unless it says otherwise.
+
+| Work | Seconds |
+|---|---|
+| 2,500 files at an emulated 1.5 ms with a lease: first and second read | 0.90 and 0.74; sealed 0.25 and 0.05 |
+| The same beside a writer in the root directory: with `--async`; with `--lease-reads` | 1.03 and 0.73; 1.09 and 0.77 |
+| 500 files without a lease, three alternating runs | 4.79 to 4.86; 0.3.0 takes 10.59 to 10.73. All 2,500 files took 24.4 |
+| 2,000 appends beside two readers on loopback, with the mount | 1.05; with leases 1.09; 0.3.0 takes 4.45 |
+
+Two targets are missed, and neither has been profiled. Without a lease the gain is 2.2 times instead of 3. A file costs about five and a half round trips, where its four calls need four.
+An append takes 0.5 ms instead of 0.3 ms. After its commit, each reader fetches the journal, has a probe thread apply the size, and reports. A `FUSE_NOTIFY_STORE` could raise the size without a probe, but it locks a page for which a read may wait.
+The cost of 256 leased readers is not measured: the one attempt gave no result within its time limit.
