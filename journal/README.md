@@ -54,6 +54,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Write-back mounts](design/write-back.md)
 - [The writer's buffer and cache](design/async-buffer.md)
 - [The cost of a FUSE request, and the limit of a shared writer](measurements/request-cost.md)
+- [Whole jobs in each kind of directory](measurements/kinds-of-directory.md)
 - [Fewer FUSE requests on the writer](measurements/request-counts.md)
 - [Prefetching](design/prefetching.md)
 - [Preloading the page cache](measurements/page-preloading.md)

@@ -21,7 +21,7 @@ One core of an EPYC (family 26), in nanoseconds for one record that is in the ca
 |---|---|
 | Kernel TLS | The development kernel lacks it, so it could not be measured. It would need a second path for such kernels |
 | Ship OpenSSL 3.6 | It would leave the copies, and the distribution's security updates would not reach it |
-| I/O threads | They spread the cost, and do not lower it. Not built: without them the targets for CPU and rate hold |
+| I/O threads | They spread the cost, and do not lower it. Not built. They would raise the rate on a CPU without AVX-512 |
 | **OpenSSL's handshake, and a record layer of our own on a library's AES-GCM** | Chosen |
 
 The record layer is the part that kernel TLS also takes over: a header, a counter as the nonce, and the key update. It has 200 lines, and no cryptographic primitive. The wire format is unchanged, so 0.3.0 is a peer as before.
@@ -38,3 +38,14 @@ Version 1.3 of Intel's library has vector AES-GCM only with AVX-512. Other CPUs 
 | 0.3.0 with TLS | 755 / 765 | 3,890 / 3,940 |
 | This change, with TLS | 356 / 421 | 9,870 / 8,140 |
 | This change, without TLS | 295 / 362 | 12,650 / 10,100 |
+
+A quiet VM gave much less. Its CPU was not recorded, but the next one of that pool was of family 25, which lacks AVX-512, so it probably used OpenSSL's cipher.
+Three alternating runs, whose plaintext figures show how much the machine varied:
+
+| | CPU for a write, µs | The same without TLS | Ratio | Writes/s | Rebuild, GB/s | Its start, s |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 684 / 782 / 1,054 | 320 / 349 / 530 | 2.1 / 2.2 / 2.0 | 4,680 / 4,170 / 3,030 | 0.50 / 0.50 / 0.45 | 20.0 / 20.1 / 20.1 |
+| `88cab78` | 594 / 946 / 746 | 352 / 454 / 498 | 1.7 / 2.1 / 1.5 | 5,540 / 3,390 / 4,340 | 0.65 / 0.49 / 0.50 | 1.1 / 1.0 / 1.0 |
+
+There the gain lies within the range of 0.3.0, and the targets of 430 µs and 1 GB/s are missed. On family 26, one run of the rebuild gave 1.0 GB/s. The start is the gain of [early copies](early-copy.md).
+**A wrong guess:** that the copies were a large part of the cost. It is mostly the cipher. What is left to try is a library with vector AES-GCM for AVX2, which Debian 12 lacks, and I/O threads.
