@@ -45,6 +45,27 @@ A million empty files on a volume in memory; reads, bytes and CPU time of one ru
 
 The index has 24 to 31 MB with any of them. Every job reads, and few change thousands of scattered files, so the fewest round trips won.
 
+## Results
+
+A job on a cache of nearly empty files, on a quiet machine at an emulated 1.5 ms, with a local node. The median and range of three alternating runs, in seconds.
+
+| Tree | Read one file: 0.3.0 | Now | MiB: 0.3.0; now | Publish: 0.3.0 | Now |
+|---|---|---|---|---|---|
+| 100, wide | 0.039 (0.038-0.040) | 0.042 (0.040-0.043) | 13.8; 15.2 | 0.020 (0.014-0.021) | 0.014 (0.014-0.019) |
+| 100, deep | 0.043 (0.038-0.043) | 0.041 (0.040-0.043) | 13.8; 15.2 | 0.013 (0.012-0.013) | 0.020 (0.013-0.031) |
+| 50,000, wide | 0.135 (0.120-0.139) | 0.041 (0.040-0.041) | 31.9; 15.4 | 0.025 (0.023-0.039) | 0.017 (0.016-0.031) |
+| 50,000, deep | 0.111 (0.084-0.120) | 0.042 (0.040-0.043) | 34.5; 15.4 | 0.030 (0.025-0.031) | 0.017 (0.016-0.025) |
+| The same, no local node | 0.144 (0.133-0.145) | 0.076 (0.076-0.078) | 34.5; 15.4 | 0.032 (0.031-0.047) | 0.028 (0.026-0.032) |
+
+With a million files that benchmark was stopped after 170 s, before its first sample. The next figures are single runs on a loaded machine, on loopback.
+
+| A million imported files | 0.3.0 | Now |
+|---|---|---|
+| Mount a clone and read one: wide; deep | 3.9 s, 362 MiB; 1.3 s, 415 MiB | 0.035 s, 15 MiB; 0.12 s, 15 MiB |
+| `find` on the sealed volume: wide; deep | 16.1 s, 1,151 MiB; 13.1 s, 1,205 MiB | 8.9 s, 58 MiB; 11.9 s, 57 MiB |
+
+The sealed deep tree took 0.10 s for one file in that run, and 0.026 to 0.029 s in four later ones. A `find` on a cache still took 395 MiB.
+
 ## What it costs
 
 - A whole index takes 0.55 to 0.9 s of CPU time for a million files. The first version of a cache pays that, and each flattened one. In return a tree with data writes no checkpoint for its publication.
