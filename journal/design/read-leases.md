@@ -49,3 +49,9 @@ From `bench/jobs.py` on eight reserved CPUs of a busy VM, with the leader on the
 Two targets are missed, and neither has been profiled. Without a lease the gain is 2.2 times instead of 3. A file costs about five and a half round trips, where its four calls need four.
 An append takes 0.5 ms instead of 0.3 ms. After its commit, each reader fetches the journal, has a probe thread apply the size, and reports. A `FUSE_NOTIFY_STORE` could raise the size without a probe, but it locks a page for which a read may wait.
 The cost of 256 leased readers is not measured: the one attempt gave no result within its time limit.
+
+## The prediction of path walks is withdrawn
+
+It deadlocked readers in the history tests. The mount read the caller's path with `process_vm_readv` on its event loop, which needs the lock of the caller's address space. Another thread of that caller held
+the lock in `mmap`, and waited for a locked page whose read this mount had yet to answer. Nothing could kill those processes until the connection was aborted. Commit `ebf6ccd7` has the code.
+The figures above for a reader without a lease, and beside a busy writer, include that prediction, and were not measured again. A new attempt must read the path on another thread, or not at all.

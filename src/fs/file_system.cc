@@ -256,11 +256,9 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
                                  ChangeCallback callback) {
   const FileResult<FileStatus> status =
       commit.map([](const Commit& value) { return value.status; });
-  if (!writer_) {
-    callback(status);
-  } else if (!commit || commit->is_empty) {
+  if (writer_ && (!commit || commit->is_empty)) {
     reply_when_confirmed(status, std::move(callback));
-  } else if (is_deferred(caller, options_.mode) && writer_->defer_changes()) {
+  } else if (!writer_ || (is_deferred(caller, options_.mode) && writer_->defer_changes())) {
     callback(status);
   } else {
     Callback<void> completion =

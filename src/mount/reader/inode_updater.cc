@@ -63,17 +63,21 @@ Time InodeUpdater::poll() {
   const Time expiry_time = page_reader_.poll();
   follower_.poll_lease();
   start_next_update();
-  return std::min({expiry_time, remainder_time, lookup_deadline_, walks_.poll(),
-                   reader_session_.poll(), watchdog_.poll()});
+  return std::min(
+      {expiry_time, remainder_time, lookup_deadline_, reader_session_.poll(), watchdog_.poll()});
 }
 
-void InodeUpdater::synchronize_inode(const WalkTracker::Thread& thread, InodeId inode_id,
-                                     FileCallback<FileStatus> callback) {
-  walks_.confirm_inode(
-      thread, inode_id,
-      [this, inode_id, callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
-        synchronize_tree_inode(inode_id, tree, callback);
-      });
+// A directory becomes a working directory only after such a request, so that registers it.
+void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
+  auto handle_tree = [this, inode_id,
+                      callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
+    synchronize_tree_inode(inode_id, tree, callback);
+  };
+  if (inode_id != kRootInodeId && view_.has_directory(inode_id)) {
+    reader_session_.confirm_directory(inode_id, std::move(handle_tree));
+  } else {
+    file_system_.confirm_inode(inode_id, std::move(handle_tree));
+  }
 }
 
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use

@@ -14,7 +14,6 @@
 #include "mount/reader/direct_reader.h"
 #include "mount/reader/kernel_view.h"
 #include "mount/reader/page_reader.h"
-#include "mount/reader/walk_tracker.h"
 
 namespace ramvol {
 
@@ -34,8 +33,7 @@ class InodeUpdater {
   Time poll();
 
   // Calls `callback` with a confirmed status, once the kernel has that status or a later one.
-  void synchronize_inode(const WalkTracker::Thread& thread, InodeId inode_id,
-                         FileCallback<FileStatus> callback);
+  void synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback);
 
   // Calls `callback` once the kernel has the inode as in the known tree, or in a later one.
   void update_inode(InodeId inode_id, FileCallback<FileStatus> callback);
@@ -62,7 +60,6 @@ class InodeUpdater {
   [[nodiscard]] DirectReader& get_direct_reader() { return direct_reader_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
-  [[nodiscard]] WalkTracker& get_walk_tracker() { return walks_; }
 
  private:
   struct Request {
@@ -94,7 +91,6 @@ class InodeUpdater {
   PageInvalidator invalidator_;
   PageReader page_reader_;
   DirectReader direct_reader_;
-  WalkTracker walks_{file_system_, reader_session_, view_, session_.get_mount_point().get_device()};
   ChangeApplier applier_{*this, file_system_, reader_session_, session_};
   ChangeFollower follower_{file_system_, reader_session_, applier_};
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.
