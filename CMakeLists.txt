@@ -37,6 +37,10 @@ find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
+# Debian's libspdlog exports the formatting functions of an older fmt, which abort on some invalid
+# UTF-8 in the format {:?}. The dynamic linker takes the first definition, so libfmt comes first.
+add_link_options(LINKER:--push-state,--no-as-needed,-lfmt,--pop-state)
+
 include_directories(include src)
 
 # Builds every .cc file below the current directory, except *main.cc, as the library ramvol_<name>.

@@ -4,9 +4,11 @@
 # make test-faults  Runs the system tests that wait for timeouts or need many CPUs.
 # make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
 #              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
+# make test-kubernetes  Runs pods with the CSI driver under a kubelet in QEMU. Needs micromamba.
+# make test-pipelines  Runs the CI recipes with act, cargo and sccache, as root. Needs micromamba.
 # make test-upgrade  Builds the earlier releases from the Git history, and tests them with this one.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
-# make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
+# make package Builds $(BUILD)/{ramvol,ramvol-csi}_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
 # make fuzz    Runs each fuzzer for FUZZ_SECONDS, with Clang, ASan and UBSan.
 # make fleet-sim  Runs the fault scenarios on a simulated fleet of 1,000 nodes, with FLEET_OPTIONS.
@@ -27,8 +29,8 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test test-faults test-kernels test-upgrade package bench bench-programs lint fuzz \
-  fleet-sim planted-bugs clean
+.PHONY: all demo test test-faults test-kernels test-kubernetes test-pipelines test-upgrade \
+  package bench bench-programs lint fuzz fleet-sim planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -57,7 +59,8 @@ test-faults: all
 # Under emulation a test takes up to 30 times as long.
 guest_pytest := $(PYTHON) -m pytest -q --timeout 3000
 cgroup_tests := $(addprefix tests/system/test_guest_,memory_cgroup.py mount_growth.py)
-mount_tests := $(wildcard $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py run*.py))
+mount_tests := $(wildcard \
+  $(addprefix tests/system/test_,file_*.py guest_*.py mount*.py private_*.py run*.py))
 GUEST_COUNT ?= $(call get_minimum,$(core_count),$(memory_gib) / 3 + 1)
 run_in_guests = $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) --guests $(GUEST_COUNT) \
   $(GUEST_OPTIONS)
@@ -70,6 +73,24 @@ ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
 	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests) \
 	  tests/system/test_file_syncfs_and_unmount.py
 endif
+
+test-kubernetes: package
+	@scripts/install-packages demo test test-kernels test-kubernetes
+	@test -d $(BUILD)/kubernetes || scripts/download-kubernetes $(BUILD)/kubernetes
+	RAMVOL_KUBERNETES_DIRECTORY="$(abspath $(BUILD))/kubernetes" \
+	  $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) $(GUEST_OPTIONS) \
+	  $(guest_pytest) tests/system/test_kubernetes.py
+
+pipeline_tools := $(abspath $(BUILD))/pipeline-tools
+$(pipeline_tools)/bin/act:
+	micromamba create --quiet --yes --prefix $(pipeline_tools) --override-channels \
+	  --channel conda-forge act=0.2.87 actionlint rust=1.90 sccache=0.11
+
+# The network namespace keeps act from reaching any other host.
+test-pipelines: all $(pipeline_tools)/bin/act
+	@scripts/install-packages demo test
+	PATH="$(pipeline_tools)/bin:$$PATH" RAMVOL_HAS_PIPELINE_TOOLS=1 unshare --net sh -ec \
+	  'ip link set lo up; $(run_pytest) tests/system/test_pipeline_recipes.py'
 
 release_commit_0.1.0 := 049eba2
 release_commit_0.2.0 := 0245c18

@@ -19,7 +19,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from suite import fleet_load
+from suite import fleet_cache, fleet_load
 from suite.arguments import parse_count
 from suite.environment import WORK_DIRECTORY, BenchmarkError, enter_namespaces, report_progress
 from suite.fleet_faults import cause_faults
@@ -29,9 +29,9 @@ from suite.fleet_plan import (COORDINATOR_INDEX, FAULT_NAMES, LOAD_NAMES, MIN_MA
 from suite.fleet_report import RESULT_NAME, FleetReport
 from suite.job_definitions import WHOLE_JOBS
 
-DEFAULT_PLAN = ("start:30,fill:60,attach:75,steady:25,upgrade:608,pause:25,cut:30,starts:15,"
-                "starts+pause-root:25,starts+kill-root:15,steady:25,upgrade+cap:70,steady:25,"
-                "cap-root:60,steady:25,lose:50")
+DEFAULT_PLAN = ("start:30,fill:60,attach:75,steady:25,upgrade:608,pause:25,cut:30,cache:120,"
+                "starts:15,starts+peak-starts:20,starts+pause-root:25,starts+kill-root:15,"
+                "steady:25,upgrade+cap:70,steady:25,cap-root:60,steady:25,lose:50")
 
 
 def take_snapshot(machine: Machine, _layout: Layout, phase_index: int) -> JsonObject:
@@ -46,6 +46,9 @@ TASKS: dict[str, Callable[[Machine, Layout], object]] = {
     "load": fleet_load.run_block_load,
     "fill": fleet_load.fill_cells,
     "short_jobs": fleet_load.start_short_jobs,
+    "driver_jobs": fleet_load.start_driver_jobs,
+    "cache_traffic": fleet_cache.measure_cache_traffic,
+    "cache_jobs": fleet_cache.read_cache,
     "jobs": fleet_load.repeat_jobs,
     "history": fleet_load.record_history,
     "faults": cause_faults,
@@ -143,6 +146,9 @@ def add_run_options(command: argparse.ArgumentParser) -> None:
     add("--jobs", type=parse_jobs, default=",".join(WHOLE_JOBS), help="whole jobs; may be empty")
     add("--observers", type=int, default=5, help="machines that record the history")
     add("--short-job-rate", type=float, default=2, help="per machine and second of `starts`")
+    add("--driver-job-rate", type=float, default=18,
+        help="per machine and second of `peak-starts`")
+    add("--cache-mib", type=parse_count, default=96, help="the size of the popular cache")
     add("--linger", type=float, default=180,
         help="seconds for which the nodes outlive the plan, for the other machines' final reads")
 

@@ -7,98 +7,20 @@ volume, commits a write, reads it back, and deletes or publishes the volume.
 """
 
 import argparse
-import collections
-import json
 import math
+import operator
 import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 from suite.environment import (WORK_DIRECTORY, BenchmarkError, enter_namespaces, get_program,
-                               restrict_cpus, run_command, wait_until)
-
-PORT = 7400
-SEED_COUNT = 5
-ROUTER_ADDRESS = "10.21.255.254"
-LINK_ADDRESS = "02:00:00:00:00:01"  # Of every interface, so that no neighbor table is needed.
-
-
-@dataclass(frozen=True)
-class JobResult:
-    start_seconds: float
-    write_seconds: float
-    end_seconds: float
-    error: str
-
-
-def build_host_prefix(name: str) -> list[str]:
-    return ["nsenter", f"--net=/run/netns/{name}"]
-
-
-def run_ip_commands(prefix: list[str], commands: list[str]) -> None:
-    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-
-def create_host(name: str, address: str) -> None:
-    """Connect a new network namespace to this process's, which routes between all of them."""
-    router_commands = [
-        f"netns add {name}",
-        f"link add {name} address {LINK_ADDRESS} type veth "
-        f"peer name uplink address {LINK_ADDRESS} netns {name}",
-        f"link set {name} addrgenmode none arp off", f"link set {name} up",
-        f"route add {address} dev {name} src {ROUTER_ADDRESS}"]
-    host_commands = ["link set uplink addrgenmode none arp off", "link set uplink up",
-                     "link set lo up", f"address add {address}/16 dev uplink"]
-    run_ip_commands([], router_commands)
-    run_ip_commands(build_host_prefix(name), host_commands)
-
-
-class RoutedCluster:
-    """Its processes end with the benchmark's pid namespace."""
-
-    def __init__(self, build_directory: Path, node_count: int) -> None:
-        self.program = get_program(build_directory, "bin/ramvol")
-        directory = WORK_DIRECTORY / "cluster"
-        os.environ["RAMVOL_CONFIG"] = str(directory / "client.toml")
-        run_command("ip", "address", "add", ROUTER_ADDRESS, "dev", "lo")
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")  # Only in this network namespace.
-        addresses = [f"10.21.{index // 200}.{index % 200 + 1}" for index in range(node_count)]
-        seeds = [f"{address}:{PORT}" for address in addresses[:SEED_COUNT]]
-        run_command(self.program, "cluster", "configure", "--dir", directory,
-                    "--seed", ",".join(seeds))
-        for index, address in enumerate(addresses):
-            name = f"node-{index}"
-            create_host(name, address)
-            log_path = directory / f"{name}.log"
-            with log_path.open("w") as log_file:
-                anchor = subprocess.Popen(
-                    [*build_host_prefix(name), f"{self.program}-anchor", "--name", name,
-                     "--failure-domain", name, "--listen", f"{address}:{PORT}",
-                     "--secret-file", str(directory / "secret"), "--segment-size", "64GiB",
-                     "--allow-overcommit", *(f"--seed={seed}" for seed in seeds)],
-                    stdout=subprocess.PIPE, stderr=log_file)
-            if not anchor.stdout or not anchor.stdout.readline():
-                raise BenchmarkError(f"{name} did not start: {log_path.read_text()}")
-            if index == SEED_COUNT - 1:
-                run_command(self.program, "cluster", "init")
-        wait_until(lambda: len(self.list_running_nodes()) == node_count, "all nodes were up")
-        run_command(self.program, "run", "--size", "4MiB", "--cache", f"main:{directory}/main",
-                    "--", "touch", directory / "main" / "file")
-
-    def list_running_nodes(self) -> list[dict[str, Any]]:
-        nodes = json.loads(run_command(self.program, "node", "list", "--json"))
-        return [node for node in nodes if node["state"] == "up"]
-
-
-def read_cpu_seconds(pid: int) -> float:
-    return sum(int((task / "schedstat").read_text().split()[0])
-               for task in Path(f"/proc/{pid}/task").iterdir()) / 1e9
+                               restrict_cpus, wait_until)
+from suite.job_results import JobResult, parse_results, print_summary
+from suite.routed_cluster import SEED_COUNT, RoutedCluster, build_host_prefix, read_process_costs
 
 
 class JobLoad:
@@ -126,14 +48,8 @@ class JobLoad:
             if process.wait() != 0:
                 raise BenchmarkError(f"a driver exited with code {process.returncode}")
             output_file.seek(0)
-            for line in output_file.read().splitlines()[1:]:
-                start, write, end, error = line.split(" ", 3)
-                results.append(JobResult(float(start), float(write), float(end), error))
+            results += parse_results(output_file.read())
         return results
-
-
-def compute_quantile(values: list[float], fraction: float) -> float:
-    return sorted(values)[math.ceil(fraction * len(values)) - 1] if values else math.nan
 
 
 def measure_load(cluster: RoutedCluster, options: argparse.Namespace, rate: float,
@@ -143,6 +59,8 @@ def measure_load(cluster: RoutedCluster, options: argparse.Namespace, rate: floa
     for node in nodes:
         os.sched_setaffinity(node["daemon_pid"],
                              options.cpus[:1] if node["root_leader"] else options.cpus[1:])
+    if options.leader_competitors:
+        os.setpriority(os.PRIO_PROCESS, leader_pid, 0)  # Gives it the same share as each of them.
     load = JobLoad(options.driver, [node["name"] for node in nodes if not node["root_leader"]],
                    name_prefix, rate=rate, burst_count=options.burst,
                    arguments=["--mode", options.mode, "--seconds", options.seconds,
@@ -150,31 +68,21 @@ def measure_load(cluster: RoutedCluster, options: argparse.Namespace, rate: floa
     # The first and the last second are left out, so that as many jobs start as end.
     first_seconds, last_seconds = 1 + options.job_seconds, options.seconds - 1
     time.sleep(first_seconds)
-    start_cpu_seconds = read_cpu_seconds(leader_pid)
+    start_costs = read_process_costs(leader_pid)
     if options.fault:
         os.kill(leader_pid, signal.SIGSTOP if options.fault == "pause" else signal.SIGKILL)
     time.sleep(last_seconds - first_seconds)
-    cpu_seconds = math.nan if options.fault else read_cpu_seconds(leader_pid) - start_cpu_seconds
+    end_costs = [math.nan] * 3 if options.fault else read_process_costs(leader_pid)
+    cpu_seconds, wakeup_count, segment_count = map(operator.sub, end_costs, start_costs)
     results = load.wait_for_results()
     if options.fault == "pause":
         os.kill(leader_pid, signal.SIGCONT)
 
-    errors = collections.Counter(result.error[:120] for result in results if result.error)
-    for error, count in errors.most_common(3):
-        print(f"{count} jobs: {error}")
-    successes = [result for result in results if not result.error]
-    start_ms = [1e3 * (result.write_seconds - result.start_seconds) for result in successes]
-    # Under overload, starts and ends do not complete at the same rate.
-    job_count = sum((first_seconds <= result.write_seconds < last_seconds)
-                    + (first_seconds <= result.end_seconds < last_seconds)
-                    for result in successes) / 2
-    print(f"offered_per_s={rate:.0f} jobs={len(results)} failed_jobs={errors.total()} "
-          f"completed_per_s={job_count / (last_seconds - first_seconds):.0f} "
-          f"last_end_s={max(result.end_seconds for result in results):.1f} "
-          f"start_p50_ms={compute_quantile(start_ms, 0.5):.1f} "
-          f"start_p99_ms={compute_quantile(start_ms, 0.99):.1f} "
-          f"start_max_ms={compute_quantile(start_ms, 1):.0f} "
+    job_count = print_summary(results, first_seconds, last_seconds)
+    print(f"offered_per_s={rate:.0f} "
           f"leader_cores={cpu_seconds / (last_seconds - first_seconds):.3f} "
+          f"leader_wakeups_per_job={wakeup_count / max(job_count, 1):.2f} "
+          f"leader_packets_per_job={segment_count / max(job_count, 1):.2f} "
           f"leader_us_per_job={1e6 * cpu_seconds / max(job_count, 1):.0f}", flush=True)
 
 

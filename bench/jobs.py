@@ -25,6 +25,7 @@ from suite.glusterfs import GlusterFs
 from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT, WHOLE_JOBS, remove_clean_up
 from suite.job_runner import Runner
 from suite.job_table import format_job
+from suite.merge_cases import MERGE_CASES
 from suite.metadata_cases import METADATA_CASES
 from suite.network import REPLICA_COUNT, Network
 from suite.ramvol_storage import Ramvol
@@ -35,7 +36,7 @@ from suite.toolchain_jobs import TOOLCHAIN_JOBS, install_toolchains
 
 DEFAULT_CPU_COUNT = 4
 JOBS = BASIC_JOBS | TOOLCHAIN_JOBS
-ALL_CACHE_CASES = CACHE_CASES | METADATA_CASES | ARCHIVE_CASES
+ALL_CACHE_CASES = CACHE_CASES | MERGE_CASES | METADATA_CASES | ARCHIVE_CASES
 JOB_NAMES = (*JOBS, *ALL_CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 
@@ -70,6 +71,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--round-trip-us", type=int, default=1500,
         help="the emulated round trip between hosts; with 0, all servers use loopback and the "
              "job's CPUs (default: %(default)s)")
+    add("--link-mbit", type=parse_count, default=0,
+        help="limit what each emulated host sends, in Mbit/s (default: no limit)")
     add("--no-clean-up", action="store_true",
         help="a whole job leaves its tree, instead of only its archive")
     add("--readers", type=parse_count, default=0,
@@ -101,6 +104,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--hosts needs {arguments.host_count} addresses, not {len(arguments.hosts)}")
     if not 0 <= arguments.host_index < (arguments.host_count if arguments.hosts else 1):
         parser.error(f"--host-index {arguments.host_index} is not an index in --hosts")
+    if arguments.link_mbit and (arguments.hosts or arguments.round_trip_us == 0):
+        parser.error("--link-mbit needs emulated hosts, so neither --hosts nor --round-trip-us 0")
     if arguments.round_trip_us < 0:
         parser.error(f"--round-trip-us {arguments.round_trip_us} is negative")
     return arguments
@@ -119,9 +124,12 @@ def create_network(arguments: argparse.Namespace, stack: contextlib.ExitStack,
     if len(other_cpus) < 2:
         raise BenchmarkError(f"an emulated round trip needs 2 CPUs beside --cpus, "
                              f"and {len(other_cpus)} are available")
-    return networks.create_emulated_network(
+    network = networks.create_emulated_network(
         stack, arguments.host_count, arguments.cpus, other_cpus,
         get_program(arguments.builds["ramvol"], "bench/packet_delay"), arguments.round_trip_us)
+    if arguments.link_mbit:
+        networks.limit_link_rates(network, arguments.link_mbit)
+    return network
 
 
 def start_storage(arguments: argparse.Namespace, stack: contextlib.ExitStack,
@@ -171,11 +179,11 @@ def serve_job_machine(arguments: argparse.Namespace, stack: contextlib.ExitStack
 
 def run_jobs(arguments: argparse.Namespace, stack: contextlib.ExitStack,
              other_cpus: list[int]) -> int:
-    network = create_network(arguments, stack, other_cpus)
+    network = create_network(arguments, stack, other_cpus[:DEFAULT_CPU_COUNT])
     storage = start_storage(arguments, stack, network)
     report_progress(f"measured round trip: {network.measure_round_trip_us():.0f} us")
     runner = Runner(network, arguments.busy, not arguments.no_root, arguments.trace,
-                    arguments.tools_directory)
+                    arguments.tools_directory, other_cpus[DEFAULT_CPU_COUNT:])
     recorder = Recorder(arguments.runs, arguments.json)
     clients = {name: item.client for name, item in storage.items() if isinstance(item, Ramvol)}
     cache_settings = CacheSettings(network, clients, arguments.cache_files)
@@ -191,7 +199,7 @@ def run_jobs(arguments: argparse.Namespace, stack: contextlib.ExitStack,
 
 def main() -> int:
     arguments = parse_arguments()
-    other_cpus = sorted(os.sched_getaffinity(0) - set(arguments.cpus))[:DEFAULT_CPU_COUNT]
+    other_cpus = sorted(os.sched_getaffinity(0) - set(arguments.cpus))
     if "seaweedfs" in list_storage_names(arguments):
         install_seaweedfs(arguments.builds["ramvol"])
     install_toolchains(arguments.jobs, arguments.tools_directory)

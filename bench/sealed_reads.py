@@ -19,7 +19,8 @@ from pathlib import Path
 
 from suite import job_inputs
 from suite.arguments import parse_count
-from suite.environment import BenchmarkError, create_directory, enter_namespaces, run_command
+from suite.environment import (BenchmarkError, create_directory, enter_namespaces, restrict_cpus,
+                               run_command)
 from suite.namespace_fleet import MAX_NODE_COUNT, NamespaceFleet
 
 VOLUME_NAME = "sealed"
@@ -46,10 +47,14 @@ def parse_arguments() -> argparse.Namespace:
     add("--round-trip-us", type=int, default=0, help="an emulated round trip between the nodes")
     add("--write-seconds", type=int, default=0,
         help="also measure 4 KiB writes to other volumes for this long, before and beside the jobs")
+    add("--job-cpus", type=int, default=0,
+        help="run the jobs on this many CPUs, the writes on one other, and the nodes on the rest")
     add("--anchor-option", action="append", default=[], help="such as --node-cache-size=0")
     arguments = parser.parse_args()
     if not 3 <= arguments.nodes <= MAX_NODE_COUNT:
         parser.error(f"--nodes {arguments.nodes} is not from 3 to {MAX_NODE_COUNT}")
+    if arguments.job_cpus and not 0 < arguments.job_cpus <= len(os.sched_getaffinity(0)) - 2:
+        parser.error(f"--job-cpus {arguments.job_cpus} must be positive, and leave two CPUs")
     return arguments
 
 
@@ -58,7 +63,10 @@ class SealedReads:
                  cpus: list[int]) -> None:
         self.arguments = arguments
         self.stack = stack
-        self.fleet = NamespaceFleet(stack, arguments.build.resolve(), arguments.nodes, cpus,
+        count = arguments.job_cpus
+        self.job_cpus, self.writer_cpus, node_cpus = (
+            (cpus[:count], [cpus[count]], cpus[count + 1:]) if count else (cpus, cpus, cpus))
+        self.fleet = NamespaceFleet(stack, arguments.build.resolve(), arguments.nodes, node_cpus,
                                     arguments.round_trip_us, arguments.anchor_option)
         self.client = self.fleet.client
         source = create_directory(stack)
@@ -111,8 +119,9 @@ class SealedReads:
             "bench", "--volumes", node_count, "--volume-size", "1MiB", "--zipf", 0, "--json",
             "--rate", WRITES_PER_NODE_AND_SECOND * node_count,
             "--duration", f"{self.arguments.write_seconds}s")
-        process = subprocess.Popen(["nice", "-n", "-10", *command], text=True,
-                                   stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        with restrict_cpus(self.writer_cpus):
+            process = subprocess.Popen(["nice", "-n", "-10", *command], text=True,
+                                       stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         messages = ""
         for line in process.stderr or ():
             if line.startswith("Measuring for"):
@@ -123,28 +132,30 @@ class SealedReads:
     def run_pass(self) -> dict[str, float]:
         node_names = self.list_job_nodes()
         directories = [create_directory(self.stack) for _ in node_names]
-        figures = {}
+        figures: dict[str, float] = {}
         writes = None
         if self.arguments.write_seconds:
-            figures["idle_write_p99_us"] = wait_for_write_p99_us(self.start_writes())
+            figures |= wait_for_write_latencies(self.start_writes(), "idle_write")
             writes = self.start_writes()
         start_bytes = self.fleet.read_sent_bytes()
-        with concurrent.futures.ThreadPoolExecutor(len(node_names)) as executor:
+        with (restrict_cpus(self.job_cpus),
+              concurrent.futures.ThreadPoolExecutor(len(node_names)) as executor):
             durations = list(executor.map(self.time_job, node_names, directories))
         sent_bytes = [count - start_bytes[name]
                       for name, count in self.fleet.read_sent_bytes().items()]
         if writes:
-            figures["write_p99_us"] = wait_for_write_p99_us(writes)
+            figures |= wait_for_write_latencies(writes, "write")
         return {**figures, "job_p50_s": statistics.median(durations), "job_max_s": max(durations),
                 "all_nodes_sent_volumes": sum(sent_bytes) / self.arguments.bytes,
                 "busiest_node_sent_volumes": max(sent_bytes) / self.arguments.bytes}
 
 
-def wait_for_write_p99_us(process: subprocess.Popen[str]) -> float:
+def wait_for_write_latencies(process: subprocess.Popen[str], prefix: str) -> dict[str, float]:
     output, errors = process.communicate()
     if process.returncode != 0:
         raise BenchmarkError(f"`ramvol bench` exited with code {process.returncode}: {errors}")
-    return float(json.loads(output)["writes"]["p99_us"])
+    writes = json.loads(output)["writes"]
+    return {f"{prefix}_{name}": float(writes[name]) for name in ("p50_us", "p99_us")}
 
 
 def main() -> None:

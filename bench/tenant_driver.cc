@@ -1,4 +1,5 @@
-// The loads of bench/tenants.py, which a process for each request could not produce.
+// The loads of bench/tenants.py and bench/idle_nodes.py, which a process for each request could not
+// produce.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <deque>
@@ -100,6 +101,31 @@ void publish_keys(ClientStack& stack, std::size_t tenant_count, std::size_t keys
   }
 }
 
+// Returns once the volumes exist, or holds a write attachment on each until the process is killed.
+void create_idle_volumes(ClientStack& stack, const std::string& name_prefix,
+                         std::size_t volume_count, bool attaches) {
+  std::vector<Attachment> writers;
+  run_operations(stack, volume_count, 64, [&](std::size_t index, const auto& finish) {
+    const CreateVolumeOptions options{.name = fmt::format("{}{}", name_prefix, index),
+                                      .parameters = {kMiB},
+                                      .accepts_existing = true};
+    stack.get_root_client().create_volume(options, [&, finish](const Result<VolumeRoute>& route) {
+      const AttachRequest request{.route = get_value_or_exit(route), .is_writer = true};
+      if (!attaches) {
+        return finish();
+      }
+      stack.get_data_client().attach(request, [&, finish](const Result<Attachment>& writer) {
+        writers.push_back(get_value_or_exit(writer));
+        finish();
+      });
+    });
+  });
+  fmt::print("volume_count={}\n", volume_count);
+  if (attaches) {
+    stack.get_loop().run();
+  }
+}
+
 // These two run until the process is killed, and print a line for each thousand operations.
 void flood_creations(ClientStack& stack, const std::string& name_prefix, std::size_t concurrency) {
   RootClient& root = stack.get_root_client();
@@ -143,13 +169,16 @@ void flood_writes(ClientStack& stack, const std::string& name_prefix, std::size_
 }
 
 int run_driver(int argument_count, char** arguments) {
-  CLI::App program("The loads of bench/tenants.py. RAMVOL_CONFIG names the cluster.");
+  CLI::App program("Creates tenants, volumes or floods. RAMVOL_CONFIG names the cluster.");
   std::string load;
   std::size_t count = 0;
   std::size_t keys_per_tenant = 0;
   std::string name_prefix = "flood";
-  program.add_option("LOAD", load)->required()->check(CLI::IsMember({"fill", "create", "write"}));
-  program.add_option("COUNT", count, "Of tenants, or of concurrent operations")->required();
+  program.add_option("LOAD", load)
+      ->required()
+      ->check(CLI::IsMember({"fill", "create", "write", "idle", "attach"}));
+  program.add_option("COUNT", count, "Of tenants, idle volumes or concurrent operations")
+      ->required();
   program.add_option("--keys-per-tenant", keys_per_tenant);
   program.add_option("--name-prefix", name_prefix);
   CLI11_PARSE(program, argument_count, arguments);
@@ -159,6 +188,8 @@ int run_driver(int argument_count, char** arguments) {
   if (load == "fill") {
     create_tenants(*stack, count);
     publish_keys(*stack, count, keys_per_tenant);
+  } else if (load == "idle" || load == "attach") {
+    create_idle_volumes(*stack, name_prefix, count, load == "attach");
   } else if (load == "create") {
     flood_creations(*stack, name_prefix, count);
   } else {

@@ -17,11 +17,15 @@ from pathlib import Path
 
 from suite.environment import get_program, run_command
 
+DEFAULT_BUILD = Path(__file__).resolve().parent.parent / "build"
+BUSY_SECONDS = 2.5  # For which the root leader batches its input after a flood has stopped.
+SERIES_SECONDS = 2.0  # Both together are far shorter than the attachments of a stopped flood.
+
 
 class TenantCluster:
     def __init__(self, build_directory: Path, node_count: int, stack: contextlib.ExitStack) -> None:
         self.program = get_program(build_directory, "bin/ramvol")
-        self.driver = get_program(build_directory, "bench/tenant_driver")
+        self.driver = get_program(DEFAULT_BUILD, "bench/tenant_driver")
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ramvol-")))
         self.config_path = self.directory / "client.toml"
         run_command(self.program, "cluster", "up", "--dir", self.directory, "--nodes", node_count,
@@ -58,15 +62,17 @@ class TenantCluster:
                                 stdout=subprocess.PIPE)
 
 
-def print_latencies(label: str, latencies: list[float]) -> None:
+def print_latencies(label: str, latencies: list[float]) -> float:
+    """Return the 99th percentile."""
     latencies = sorted(latencies)
-    print(f"{label}: p50={latencies[len(latencies) // 2]:.1f} ms "
-          f"p99={latencies[math.ceil(0.99 * len(latencies)) - 1]:.1f} ms", flush=True)
+    p99 = latencies[math.ceil(0.99 * len(latencies)) - 1]
+    print(f"{label}: p50={latencies[len(latencies) // 2]:.1f} ms p99={p99:.1f} ms", flush=True)
+    return p99
 
 
 def measure_flood_round(cluster: TenantCluster, config_path: Path, options: argparse.Namespace,
                         round_index: int) -> None:
-    """The flood stops and continues after each few jobs, so other load affects both alike."""
+    """The flood stops and continues after each series of jobs, so other load affects both alike."""
     loads = [(load, 256 if load == "create" else 32) for load in options.loads] * options.clients
     processes = [
         cluster.start_driver(config_path, *load, "--name-prefix", f"flood{round_index}.{index}.")
@@ -81,18 +87,21 @@ def measure_flood_round(cluster: TenantCluster, config_path: Path, options: argp
                 start_time = time.monotonic()
                 for process in processes:
                     process.send_signal(signal_number)
-                time.sleep(0.3)
-                samples.extend(cluster.measure_start_ms() for _ in range(10))
+                time.sleep(BUSY_SECONDS if signal_number == signal.SIGSTOP else 0.3)
+                end_time = time.monotonic() + SERIES_SECONDS
+                while time.monotonic() < end_time:
+                    samples.append(cluster.measure_start_ms())
             flood_seconds += time.monotonic() - start_time
         assert all(process.poll() is None for process in processes), "a flood has failed"
     finally:
         for process in processes:
             process.kill()
     output = "".join(process.communicate()[0] for process in processes)
-    print_latencies("idle", latencies[signal.SIGSTOP])
-    print_latencies("flood", latencies[signal.SIGCONT])
+    idle_p99 = print_latencies("idle", latencies[signal.SIGSTOP])
+    flood_p99 = print_latencies("flood", latencies[signal.SIGCONT])
     print(f"  {1000 * output.count('creation_count') / flood_seconds:.0f} creations/s, "
-          f"{250 * output.count('write_count') / flood_seconds:.0f} MiB/s")
+          f"{250 * output.count('write_count') / flood_seconds:.0f} MiB/s, "
+          f"p99_ratio={flood_p99 / idle_p99:.2f}", flush=True)
 
 
 def measure_flood(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
@@ -109,27 +118,34 @@ def measure_scale(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
                              "--keys-per-tenant", options.keys_per_tenant)
     assert fill.wait() == 0, "the fill has failed"
     print(f"filled in {time.monotonic() - start_time:.0f} s")
+    time.sleep(options.settle_seconds)
     print(run_command(full.program, "--config", full.config_path, "status"))
     for _ in range(options.rounds):
         pairs = [(empty.measure_start_ms(), full.measure_start_ms()) for _ in range(options.starts)]
-        print_latencies("empty", [pair[0] for pair in pairs])
-        print_latencies("full", [pair[1] for pair in pairs])
+        empty_p99 = print_latencies("empty", [pair[0] for pair in pairs])
+        full_p99 = print_latencies("full", [pair[1] for pair in pairs])
+        print(f"  p99_ratio={full_p99 / empty_p99:.2f}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("case", choices=["flood", "scale"])
-    parser.add_argument("--build", type=Path, default=Path(__file__).parent.parent / "build")
-    parser.add_argument("--nodes", type=int, default=5, help="each holds at most 16,384 replicas")
+    parser.add_argument("--build", type=Path, default=DEFAULT_BUILD,
+                        help="of the nodes and jobs; the loads always use this checkout's")
+    parser.add_argument("--nodes", type=int,
+                        help="5 for flood, and 24 for scale; each holds at most 16,384 replicas")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--starts", type=int, default=300, help="in each round")
     parser.add_argument("--loads", nargs="+", choices=["create", "write"],
                         default=["create", "write"], help="of the flood")
-    parser.add_argument("--clients", type=int, default=2, help="for each load of the flood")
+    parser.add_argument("--clients", type=int, default=8, help="for each load of the flood")
     parser.add_argument("--tenants", type=int, default=10_000)
-    parser.add_argument("--keys-per-tenant", type=int, default=1)
+    parser.add_argument("--keys-per-tenant", type=int, default=10)
+    parser.add_argument("--settle-seconds", type=float, default=15,
+                        help="after the fill, whose last versions become dormant after 12 s")
     options = parser.parse_args()
+    options.nodes = options.nodes or (5 if options.case == "flood" else 24)
     with contextlib.ExitStack() as stack:
         (measure_flood if options.case == "flood" else measure_scale)(options, stack)
 

@@ -16,19 +16,26 @@ the code of its time; [docs](../docs) describe the current product.
 - [Pushing changes to readers](design/pushed-changes.md)
 - [One session for each live reader](design/reader-sessions.md)
 - [Read leases, and one confirmation for each call](design/read-leases.md)
+- [The round trips of a reader, and its floor](design/reader-round-trips.md)
 - [A lease on names, and a fence in the recovery](design/root-lease.md)
 - [One confirmation for each system call](design/shared-confirmations.md)
+- [One confirmation for each path call, without counting calls](design/path-calls.md)
 - [Extended attributes without a request for each write](design/extended-attributes.md)
 - [A reserve for metadata](design/metadata-reserve.md)
 - [Layering in the client, against a plain copy](design/layering.md)
 - [Metadata that is read on demand, and why small files are not packed](design/metadata-index.md)
+- [A write that met a short fault and then an outage took 10.5 s](bugs/write-delayed-before-an-outage.md)
+- [An anchor aborted while its daemon was exiting](bugs/anchor-aborted-on-proc-read.md)
+- [A reader's page faults failed early, or waited too long, in an outage](bugs/reader-faults-in-an-outage.md)
 - [A running job published the files of a deleted cache again](bugs/deleted-cache-is-published-again.md)
 - [A recovered root freed the parent of a clone on nodes that had just joined](bugs/clone-on-uncounted-nodes.md)
 - [A copy from a node whose clock had jumped admitted a successor early](bugs/copied-grant-age-from-a-jumped-clock.md)
 - [Leads of the core](bugs/leads-of-the-core.md)
+- [A reader deadlocked with a process that called `readv` and `mmap`](bugs/reader-deadlocked-with-readv.md)
 - [A split read was torn while its thread waited for a CPU](bugs/split-read-of-a-runnable-thread.md)
 - [A reader's kernel got its true size back before the reader had a lease](bugs/size-updated-without-a-lease.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)
+- [The limit of a job that reads its whole cache](measurements/warm-cache-limit.md)
 - [Unlinked files and listings under change](design/orphans-and-listings.md)
 - [Checkpoints and renewals that block nothing](design/checkpoints.md)
 - [A mount in its job's memory cgroup: reserve the memory first](design/memory-cgroups.md)
@@ -39,12 +46,18 @@ the code of its time; [docs](../docs) describe the current product.
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
 - [A job that started cold replaced an intact version](bugs/cold-job-replaced-version.md)
 - [Intercepting `syncfs` with seccomp: tried, and not adopted](design/seccomp-syncfs.md)
+- [A CSI driver whose mounts outlive it](design/csi-driver.md)
 - [Publishing outputs, and caches that block no job](design/outputs.md)
+- [Steps, the GitHub Action and the recipes](design/pipelines.md)
+- [Merging concurrent jobs, full caches and replaced outputs](design/cache-merges.md)
+- [Backups store pages, not tar streams](design/backups.md)
 - [The order of a job's last steps with caches](design/run-with-caches.md)
 
 ## The time of a job
 
 - [A mount of its own for private directories](design/private-mount.md)
+- [The private mount lost what the writer keeps](bugs/private-mount-lost-direct-reads.md)
+- [A late reply restored a directory's old attributes](bugs/late-reply-restored-directory-times.md)
 - [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
 - [The importer, and tar streams](design/import-and-export.md)
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)
@@ -54,13 +67,17 @@ the code of its time; [docs](../docs) describe the current product.
 - [Write-back mounts](design/write-back.md)
 - [The writer's buffer and cache](design/async-buffer.md)
 - [The cost of a FUSE request, and the limit of a shared writer](measurements/request-cost.md)
+- [The writer's four modes beside 0.3.0, 0.2.0 and bindfs](measurements/writer-modes-0.4.md)
 - [Whole jobs in each kind of directory](measurements/kinds-of-directory.md)
+- [Where one job's time goes](measurements/one-job.md)
+- [Version 0.4.0 beside its peers, and in other conditions](measurements/peers-0.4.md)
 - [Fewer FUSE requests on the writer](measurements/request-counts.md)
 - [Prefetching](design/prefetching.md)
 - [Preloading the page cache](measurements/page-preloading.md)
 - [A cache of sealed data on each node](design/node-cache.md)
 - [Where and when the mount and the daemons run](design/scheduling.md)
 - [The cost of one FUSE request](measurements/mount-latency.md)
+- [One cell on separate machines](measurements/one-cell.md)
 - [Concurrent callers on a mount](design/concurrent-callers.md)
 
 ## Replication and the data path
@@ -92,6 +109,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The event loop and its buffers](design/transport.md)
 - [Authentication and encryption](design/transport-security.md)
 - [The TLS record layer](design/tls-record-layer.md)
+- [I/O threads, and the other costs of a large write](design/io-threads.md)
 - [Copies before a node is dead](design/early-copy.md)
 - [Tokens with claims, their revocation, and the rotation of the secret](design/tokens-with-claims.md)
 - [Shared memory against a Unix socket](design/shared-memory.md)
@@ -106,12 +124,15 @@ the code of its time; [docs](../docs) describe the current product.
 - [The root group's records, and the cost of a root failover](design/root-records.md)
 - [Overload of the root leader](design/root-overload.md)
 - [Gateways, and what a job costs the root leader](design/gateway.md)
+- [Relays for the sessions of a busy root leader](design/session-relays.md)
+- [Dormant groups](design/dormant-groups.md)
 - [A root failover in a large, busy fleet](design/root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](design/feature-level.md)
 - [The switch of a group to feature level 3, and the refusal of old releases](design/group-feature-level.md)
 - [A voter that acknowledges entries while it copies](design/copy-log.md)
 - [Layers, keys and their collection in the servers](design/layer-lifetime.md)
 - [Monitoring: one process for the cluster, and no HTTP in the daemon](design/monitoring.md)
+- [Statistics and stalls of a job](design/job-statistics.md)
 
 ## Checks and measurements
 
@@ -120,13 +141,17 @@ the code of its time; [docs](../docs) describe the current product.
 - [A checker without a search](design/history-checker.md)
 - [Checking caches and clones from outside](design/cache-histories.md)
 - [Checking a mount against mappings, deferred writes and other users](design/mount-histories.md)
+- [The independent check of the promises of 0.4.0](measurements/promises-of-0.4.0.md)
 - [Guests for other kernels: the host's files over 9p](design/kernel-guests.md)
 - [Failures of comparable systems, as tests](design/known-failures.md)
 - [A late retry created a deleted volume again](bugs/retry-outlives-its-record.md)
 - [Bugs found by review and by fuzzing](bugs/review-and-fuzzing.md)
 - [The duration of `make test`](measurements/test-duration.md)
+- [Kernels, sanitizers, fuzzers and a minimal system for 0.4.0](measurements/platform-checks-0.4.md)
 - [Baseline](measurements/baseline.md)
 - [Past figures of blocks, faults and the peak load](measurements/past-figures.md)
+- [Performance of 0.2.0](measurements/performance-0.2.md)
+- [Scale of 0.2.0](measurements/scale-0.2.md)
 - [How ramvol is compared with its peers](measurements/benchmark-method.md)
 - [Leads about the connectors and `run`](bugs/leads-of-the-connectors.md)
 - [Leads of the mount](bugs/leads-of-the-mount.md)
@@ -138,6 +163,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [Simulating 1,000 nodes with full-size volumes](measurements/fleet-simulation.md)
 - [The CPU time of 800 nodes on one machine](measurements/fleet-cpu.md)
 - [Separate machines](measurements/separate-machines.md)
+- [The main job at full size](measurements/main-job.md)
+- [C6 with version 0.4.0](measurements/fleet-0.4.md)
 - [The fleet's figures before flow control by credits](measurements/first-fleet-figures.md)
 
 ## Bugs
@@ -313,6 +340,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`syncfs` and `umount` succeeded without saving (partly open)](bugs/syncfs-and-umount-save-nothing.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bugs/syncfs-skipped-stores.md)
 - [Four faults of tenants: a leaked name, a shared limit, and two ways to fill a quota](bugs/tenant-names-limits-and-quotas.md)
+- [Tests that were expected to fail, and passed](bugs/expected-failures-that-passed.md)
 - [The test of a brief cover raced with the kernel's mount lock](bugs/test-cover-races-with-lock.md)
 - [The anchor's tests parsed a partly written line](bugs/test-reads-partial-line.md)
 - [The recorder took a short listing for an empty directory](bugs/test-recorder-short-listing.md)
@@ -341,6 +369,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`--wait` failed without a fault](bugs/wait-fails-without-fault.md)
 - [A client's exit caused a false warning](bugs/warning-for-an-exited-client.md)
 - [A reader cached pages that its watchdog could not drop](bugs/watchdog-missed-files.md)
+- [A search of /proc deadlocked with mmap](bugs/search-of-proc-deadlocked.md)
 - [A write from a new buffer to a reader's open file took 1 s per MiB](bugs/write-from-new-buffer-was-slow.md)
 - [A killed write stayed readable if no exiting process closed its file](bugs/write-killed-without-close.md)
 - [A write has no timeout if only small packets reach the last follower](bugs/write-without-timeout-behind-black-hole.md)

@@ -85,8 +85,13 @@ def cut_pair(machine: Machine, layout: Layout, phase: Phase, is_one_way: bool) -
 def upgrade_fleet(machine: Machine, layout: Layout, phase: Phase) -> JsonObject:
     rate = len(layout.cells_by_node) / max(1, phase.get_seconds() - UPGRADE_MARGIN_SECONDS)
     daemon_path = get_program(machine.arguments.build, "bin/ramvold")
-    return {"output": machine.client.run_ramvol("cluster", "upgrade", "--daemon", daemon_path,
-                                                "--rate", rate)}
+    output = machine.client.run_ramvol("cluster", "upgrade", "--daemon", daemon_path,
+                                       "--rate", rate)
+    # Until then the new version has neither renewal rounds, gateways nor node caches.
+    if machine.arguments.initial_build and phase == next(
+            other for other in machine.phases if "upgrade" in other.list_faults()):
+        output += machine.client.run_ramvol("cluster", "upgrade", "--finalize")
+    return {"output": output}
 
 
 def cause_fault(machine: Machine, layout: Layout, phase: Phase, fault: str) -> JsonObject:

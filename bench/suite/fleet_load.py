@@ -12,10 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from suite.cluster import Client
-from suite.environment import BenchmarkError, create_directory, wait_until
+from suite.environment import BenchmarkError, create_directory, get_program, wait_until
 from suite.fleet_machine import FIRST_PORT, Machine
 from suite.fleet_plan import COORDINATOR_INDEX, HISTORY_PREFIX, JsonObject, Layout, sleep_until
 from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT
+from suite.job_results import parse_results
 from suite.job_runner import Runner
 from suite.network import REPLICA_COUNT, create_loopback_network
 from suite.ramvol_storage import RamvolVolume
@@ -29,6 +30,7 @@ FILL_VOLUMES_PER_NODE = 16
 FILL_ROUND_SECONDS = 0.4  # All machines create in step, so that the nodes of a cell stay level.
 JOB_VOLUME_SIZE = "96MiB"
 MAX_SHORT_JOB_COUNT = 64
+DRIVER_JOB_SECONDS = 1
 HISTORY_RATE = 50
 SNAPSHOT_SECONDS = 30  # The volumes outlive the last phase by this time.
 
@@ -82,7 +84,7 @@ def start_short_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
     """An open loop. Each job creates a volume, mounts it, writes a file and deletes the volume."""
     rate = machine.arguments.short_job_rate
     start_times = [phase.start_time + (index + machine.index / len(machine.addresses)) / rate
-                   for phase in machine.phases if phase.has_short_jobs()
+                   for phase in machine.phases if phase.has_load("starts")
                    for index in range(int(phase.get_seconds() * rate))]
 
     def run_job(job_index: int) -> JsonObject:
@@ -104,6 +106,34 @@ def start_short_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
             sleep_until(start_time)
             futures.append(executor.submit(run_job, job_index))
     return [future.result() for future in futures]
+
+
+def start_driver_jobs(machine: Machine, _layout: Layout) -> list[JsonObject]:
+    """An open loop of jobs that make the calls of a short job, without its process and mount."""
+    drivers = []
+    for index, phase in enumerate(machine.phases):
+        if phase.has_load("peak-starts"):
+            sleep_until(phase.start_time)
+            output_path = machine.directory / f"driver-{index}.txt"
+            with output_path.open("w") as output_file:
+                drivers.append((time.time(), output_path, machine.start_process(
+                    "driver", get_program(machine.arguments.build, "bench/job_start_driver"),
+                    f"bench-job-driver-{machine.index}-{index}-",
+                    "--rate", machine.arguments.driver_job_rate, "--seconds", phase.get_seconds(),
+                    "--job-seconds", DRIVER_JOB_SECONDS, stdout=output_file,
+                    env={**os.environ, "RAMVOL_CONFIG": str(machine.config_path)})))
+    records: list[JsonObject] = []
+    for start_time, output_path, driver in drivers:
+        if driver.wait() != 0:
+            raise BenchmarkError(f"job_start_driver exited with code {driver.returncode}")
+        for job in parse_results(output_path.read_text()):
+            record: JsonObject = {"time": round(start_time + job.start_seconds, 3)}
+            if job.error:
+                record["error"] = job.error
+            else:
+                record["seconds"] = round(job.write_seconds - job.start_seconds, 3)
+            records.append(record)
+    return records
 
 
 def format_job_error(error: Exception) -> str:

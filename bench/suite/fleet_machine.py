@@ -29,6 +29,7 @@ READY_VOLUME_NAME = "bench-ready"
 EVENT_PATTERNS = {
     "election": r"volume_id=(\d+) replica_id=\d+ leads raft_term=(\d+)",
     "transfer": r"volume_id=(\d+) replica_id=\d+ campaigns by transfer in raft_term=(\d+)",
+    "root leader": r"this node leads the root group in raft_term=(\d+)",
     "rebuild": r"volume=(\S+) moves to (.*)",
     "dead": r"node=(\S+) is dead",
     "suspect": r"node=(\S+) is suspect",

@@ -8,7 +8,7 @@ from typing import Any
 JsonObject = dict[str, Any]
 
 SETUP_STEPS = ("start", "fill", "attach")
-LOAD_NAMES = ("steady", "starts")
+LOAD_NAMES = ("steady", "starts", "peak-starts", "cache")
 FAULT_NAMES = ("upgrade", "cap", "cap-root", "pause", "pause-root", "kill-root", "cut",
                "cut-one-way", "lose")
 SEED_COUNT = 3
@@ -26,8 +26,8 @@ class Phase:
     def list_faults(self) -> list[str]:
         return [name for name in self.name.split("+") if name in FAULT_NAMES]
 
-    def has_short_jobs(self) -> bool:
-        return "starts" in self.name.split("+")
+    def has_load(self, load_name: str) -> bool:
+        return load_name in self.name.split("+")
 
     def get_seconds(self) -> float:
         return self.end_time - self.start_time
@@ -51,6 +51,8 @@ def parse_plan(text: str) -> list[tuple[str, int]]:
             raise argparse.ArgumentTypeError(f"{name!r} is not one of {', '.join(valid_names)}")
     if "lose" in "+".join(names[:-1]).split("+"):
         raise argparse.ArgumentTypeError("lose must be the last phase")
+    if "+".join(names).split("+").count("cache") > 1:
+        raise argparse.ArgumentTypeError("only one phase can have cache")
     return [(name, int(seconds)) for name, _, seconds in steps]
 
 

@@ -1,11 +1,12 @@
 """Merges the results of a fleet run's machines into one row per phase, and a list of failures."""
 
 import collections
+import functools
 import gzip
 import json
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from operator import itemgetter
 from pathlib import Path
 
@@ -19,7 +20,7 @@ ROOT_NAME = "(root)"
 MAX_CLOCK_ERROR_SECONDS = 0.1
 TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
 MAX_SHORT_JOB_SECONDS = 3  # On the lost machine, a job this close to the loss may fail.
-PERMITTED_EVENTS = ("suspect", "transfer", "copy pass")
+PERMITTED_EVENTS = ("suspect", "transfer", "copy pass", "root leader")
 MAX_LISTED_FAILURES = 8  # Of each phase and kind.
 
 
@@ -105,10 +106,21 @@ class FleetReport:
             "slowest s (machine)": slowest and
             f"{slowest['max_us'] / 1e6:.2f} ({slowest['machine']})",
             "errors": sum(errors.values()),
-            "CPU %": get_quantile((sample["cpu_percent"] for result in self.results.values()
-                                   for sample in result["samples"]
-                                   if phase.contains_time(sample["time"])), 0.5),
         }
+
+    def summarize_machines(self, phase: Phase) -> JsonObject:
+        """Each cell has the median machine's mean, and the highest mean with its machine."""
+        row = {}
+        for column, key, unit in (("CPU %", "cpu_percent", 1), ("stolen cores", "stolen_ms", 1e3),
+                                  ("sent MB/s", "sent_bytes", 1e6), ("packets/s", "packets", 1),
+                                  ("retransmissions/s", "retransmissions", 1)):
+            means = sorted(
+                (statistics.mean(values) / unit, index) for index, result in self.results.items()
+                if (values := [sample[key] for sample in result["samples"]
+                               if phase.contains_time(sample["time"])]))
+            row[column] = (f"{format_cell(means[len(means) // 2][0])}; "
+                           f"{format_cell(means[-1][0])} ({means[-1][1]})" if means else None)
+        return row
 
     def summarize_events(self, phase: Phase) -> JsonObject:
         """An election or a rebuild needs a paused or lost replica. A cut pair may move a leader.
@@ -123,8 +135,13 @@ class FleetReport:
         cut_nodes = {name for fault in faults if "peer" in fault
                      for index in (fault["machine"], fault["peer"])
                      for name in self.layout.list_nodes(index)}
-        counts = dict.fromkeys(("election", "root election", "rebuild", "suspect", "dead",
-                                "copy pass"), 0)
+        # An overloaded root leader and a capped node hand over their leaderships deliberately.
+        handover_nodes = {event["node"] for event in self.events if event["kind"] == "root leader"
+                          and event["time"] < phase.end_time}
+        handover_nodes |= {name for fault in faults if fault["fault"].startswith("cap")
+                           for name in self.layout.list_nodes(fault["machine"])}
+        counts = dict.fromkeys(("election", "handover", "root election", "rebuild", "suspect",
+                                "dead", "copy pass"), 0)
         forbidden_count = 0
         for event in self.events:
             latest_time = event["time"] + MAX_CLOCK_ERROR_SECONDS
@@ -138,6 +155,9 @@ class FleetReport:
                     or name.startswith((HISTORY_PREFIX, "bench-job"))
                     or name not in self.nodes_by_name)
                 if event["arguments"][1] == "1" or follows_writer:
+                    continue
+                if event["is_transfer"] and self.nodes_by_name[name] & handover_nodes:
+                    counts["handover"] += 1
                     continue
                 kind = "root election" if name == ROOT_NAME else kind
             if kind == "rebuild" and name == ROOT_NAME and phase.name in SETUP_STEPS:
@@ -174,18 +194,37 @@ class FleetReport:
                                              if phase.contains_time(job["start_time"])), 1),
         }
 
-    def summarize_short_jobs(self, phase: Phase) -> JsonObject:
-        jobs = [job for job in self._list_records("short_jobs") if phase.contains_time(job["time"])
+    def summarize_starts(self, key: str, phase: Phase) -> JsonObject:
+        label = key.replace("_", " ")
+        jobs = [job for job in self._list_records(key) if phase.contains_time(job["time"])
                 and not self._is_lost(job["machine"], job["time"] + MAX_SHORT_JOB_SECONDS)]
         delays = [job["seconds"] for job in jobs if "seconds" in job]
         for job in jobs:
             if "error" in job:
-                self._add_failure(f"{phase.name}: short jobs",
+                self._add_failure(f"{phase.name}: {label}",
                                   f"+{job['time'] - phase.start_time:.1f}s "
                                   f"machine={job['machine']}: {job['error']!r}")
-        return {"short jobs/s": len(jobs) / phase.get_seconds(), "failed": len(jobs) - len(delays),
+        return {f"{label}/s": len(jobs) / phase.get_seconds(), "failed": len(jobs) - len(delays),
                 "start p50 s": get_quantile(delays, 0.5), "start p99 s": get_quantile(delays, 0.99),
                 "slowest start s": get_quantile(delays, 1)}
+
+    def describe_cache(self) -> list[str]:
+        jobs = self._list_records("cache_jobs")
+        for job in jobs:
+            if "error" in job:
+                self._add_failure("cache jobs", f"machine={job['machine']}: {job['error']!r}")
+        if not (traffic := self.results[COORDINATOR_INDEX].get("cache_traffic")):
+            return []
+        if not traffic["sent_bytes"]:
+            self._add_failure("cache jobs", "no node has reported the use of its cache")
+        durations = [job["seconds"] for job in jobs if "seconds" in job]
+        shares = [count / traffic["size_bytes"] for count in traffic["sent_bytes"]]
+        ended_count = sum(seconds < traffic["seconds"] for seconds in durations)
+        return [f"{len(durations)} jobs read the cache in {get_quantile(durations, 0.5):.1f} s at "
+                f"p50 and {get_quantile(durations, 0.99):.1f} s at p99",
+                f"In the first {traffic['seconds']:.0f} s, {ended_count} of them ended, the "
+                f"busiest node sent {get_quantile(shares, 1):.2f} times the cache's size, and all "
+                f"nodes {sum(shares):.1f}"]
 
     def check_machines(self) -> None:
         for index in range(self.layout.machine_count):
@@ -234,8 +273,11 @@ class FleetReport:
 
     def format_report(self) -> str:
         lines = []
-        for summarize in (self.summarize_load, self.summarize_events, self.summarize_jobs,
-                          self.summarize_short_jobs):
+        tables: list[Callable[[Phase], JsonObject]] = [
+            self.summarize_load, self.summarize_machines, self.summarize_events,
+            self.summarize_jobs, functools.partial(self.summarize_starts, "short_jobs"),
+            functools.partial(self.summarize_starts, "driver_jobs")]
+        for summarize in tables:
             rows = [{"phase": f"{phase.name}:{phase.get_seconds():.0f}", **summarize(phase)}
                     for phase in self.phases[1:] if phase.get_seconds()]
             cells = [list(rows[0]), *([format_cell(value) for value in row.values()]
@@ -243,7 +285,7 @@ class FleetReport:
             widths = [max(map(len, column)) for column in zip(*cells)]
             lines += [" | ".join(map(str.rjust, row, widths)) for row in cells] + [""]
         self.check_machines()
-        lines += self.describe_snapshots()
+        lines += self.describe_snapshots() + self.describe_cache()
         for fault in self.faults:
             if "error" not in fault and (fault["fault"] != "pause"
                                          or fault["machine"] == self.layout.fault_index):

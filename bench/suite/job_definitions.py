@@ -48,7 +48,7 @@ class Job:
     busy_writer_script: str = ""
     # So many read-only mounts on another host run reader_script beside the steps.
     reader_count: int = 0
-    reader_script: str = "while stat . >/dev/null; do sleep 1; done"
+    reader_script: str = "exec 3<> <(:); while [ -e . ]; do read -u 3 -t 1 || true; done"
     transferred_bytes: int = 0  # For the plain TCP reference.
 
 

@@ -10,17 +10,21 @@ import re
 import resource
 import time
 from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
 
 from suite import fuse_trace
-from suite.environment import JOB_USER_ID, build_user_prefix, run_command, start_server
+from suite.environment import (JOB_USER_ID, build_user_prefix, restrict_cpus, run_command,
+                               start_server, wait_until)
 from suite.job_definitions import Job
 from suite.network import Network
 from suite.samples import Sample
 from suite.storage import Access, Storage, Volume, create_public_directory
+
+NEIGHBOUR_BATCH_SIZE = 16
 
 # The shell's parameters are the volume's directory, and a directory for the records.
 PROLOGUE = """\
@@ -55,6 +59,7 @@ class Runner:
     has_root: bool
     is_traced: bool
     tools_directory: Path
+    spare_cpus: Sequence[int] = ()  # Of no host. They run the job's readers and busy writer.
 
     def take_sample(self, job: Job, inputs: Path, storage: Storage, options: list[str],
                     stack: contextlib.ExitStack) -> Sample:
@@ -109,11 +114,19 @@ class Runner:
         scripts = [(job.reader_script, True)] * job.reader_count
         scripts += [(job.busy_writer_script, False)] if job.busy_writer_script else []
         markers = create_public_directory(stack)
-        for index, (script, is_read_only) in enumerate(scripts):
-            access = volume.open_neighbour(stack, is_read_only)
+        cpus = self.spare_cpus or self.network.hosts[-1].cpus or self.network.hosts[0].cpus
+        accesses = [volume.open_neighbour(stack, is_read_only) for _, is_read_only in scripts]
+        processes = []
+        for index, (access, (script, _)) in enumerate(zip(accesses, scripts)):
             marker = markers / str(index)
-            start_server(stack, marker.exists, *access.command_prefix, "bash", "-ec",
-                         f"cd {access.path}; : >{marker}; {script}")
+            with restrict_cpus(cpus):  # A batch starts together, and only its last is awaited.
+                is_awaited = (index + 1) % NEIGHBOUR_BATCH_SIZE == 0 or index + 1 == len(scripts)
+                processes.append(start_server(
+                    stack, marker.exists if is_awaited else lambda: True, *access.command_prefix,
+                    "bash", "-ec", f"cd {access.path}; : >{marker}; {script}"))
+        wait_until(lambda: len(os.listdir(markers)) == len(scripts), "every neighbour had a mount")
+        for process in processes:  # They unmount together, before `stack` waits for each.
+            stack.callback(process.terminate)
 
     def _start_spinners(self, stack: contextlib.ExitStack) -> list[int]:
         """They share the job's session, cgroup, priority and CPUs."""

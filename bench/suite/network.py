@@ -151,6 +151,14 @@ def create_emulated_network(stack: contextlib.ExitStack, host_count: int, job_cp
     return Network(list(hosts), secrets.token_bytes(SECRET_BYTES), round_trip_us)
 
 
+def limit_link_rates(network: Network, megabits_per_second: int) -> None:
+    """Limit what each host of an emulated network sends to all others together."""
+    for host in network.hosts:
+        run_command(*host.command_prefix, "tc", "qdisc", "add", "dev", f"host{host.index}", "root",
+                    "tbf", "rate", f"{megabits_per_second}mbit", "burst", "512kb",
+                    "latency", "50ms")
+
+
 def accept_machines(stack: contextlib.ExitStack, addresses: list[str], cpus: list[int]) -> Network:
     """On the job's machine: wait for the others, which serve until `stack` closes."""
     with socket.create_server((addresses[0], SESSION_PORT)) as listener:

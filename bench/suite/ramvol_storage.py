@@ -117,7 +117,8 @@ class RamvolVolume(Volume):
         path = create_directory(stack)
         os.chown(path, self.user_id, self.user_id)
         access = replace(self, path=path).open(stack, is_read_only)
-        return Access(path, [*self.remote_prefix, *access.command_prefix])
+        # In one namespace, each `ramvol run` would read the mount table after every other's mount.
+        return Access(path, [*self.remote_prefix, "unshare", "--mount", *access.command_prefix])
 
     def seal(self) -> None:
         if self.kind not in PRIVATE_KINDS:

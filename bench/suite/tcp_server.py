@@ -36,4 +36,4 @@ class Handler(socketserver.BaseRequestHandler):
 
 if __name__ == "__main__":
     socketserver.TCPServer.allow_reuse_address = True
-    socketserver.TCPServer((sys.argv[1], PORT), Handler).serve_forever()
+    socketserver.ThreadingTCPServer((sys.argv[1], PORT), Handler).serve_forever()

@@ -14,6 +14,9 @@ The key's record now has the clone id of its first publisher since it was last a
 
 The first version of this fix stored nothing for an absent key. Random seed 231 then found a key that was evicted between the two steps: the retry succeeded, and a running job published. Every deletion is now stored.
 
+Seed 1008627 found a third way. The key was evicted between the two steps, and a later job published it again. The deletion spared that version, rightly, but then stored nothing, so a job that had restored the evicted version published its files under another key.
+Such a deletion is now stored with the sequence of its lookup. And a key counts as a later one only while no earlier job has published it.
+
 **Options.**
 
 | Option | Why not |

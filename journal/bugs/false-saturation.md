@@ -33,3 +33,5 @@ In the 413 seeds of `seeds.txt`, a loss left a floor below 32 KiB 116 times, aga
 Seed 302460 passes, but that is no evidence: its execution has changed, and it also passed with the threshold of one. Several short cuts within a second still have the old effect.
 
 **Tests.** `LateTimeout.IsNotCausedBySaturationWithoutProgress`, `FailingPeers.*` and `CongestionLimitTest.StaysUsableIfPeersFailBesideJitter`.
+
+`FailingPeers.DISABLED_DoNotStarveTheReadsOfAClientByShortCuts` shows what remains. With round trips of up to 80 ms and two followers that are cut off in turn for 250 to 700 ms, a read of 1 MiB took over 9 s in all of nine runs. Without that jitter, it took under 10 ms.

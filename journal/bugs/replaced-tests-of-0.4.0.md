@@ -16,6 +16,9 @@ The verdicts come from reading, except where a run is named.
 | `test_drain_fails_if_an_anchor_that_cannot_join_replaces_its_node` | Deleted with the tests of 0.1.0, but a refused anchor is its subject | Restored, for 0.1.0 and 0.2.0 |
 | `RestoresNoVersionWhoseSuccessorHasOnlySilentNodes` | It no longer expects a warning for the job. The recovery now deletes the key, and only the root's log says so | By design |
 | `test_old_mounts_read_a_volume_until_its_first_extended_attribute` | Its subject is gone, but format version 3 has the same need: no test shows that a mount of 0.3.0 refuses a volume with an incomplete file | Added: `test_released_file_format.py` |
+| Four tests with 20 to 64 jobs or with ccache builds, among them `test_writer_that_outlasts_the_timeout_prevents_seal_and_publication` | They are skipped in emulated guests, where they [timed out](../measurements/platform-checks-0.4.md) on an overloaded host | Open. They run natively, and were not scaled down |
+| `test_asynchronous_read_into_an_unaligned_buffer_sees_one_write` | It no longer checks a read that took 0.5 s or more, which is the documented limit | It still checks 300 reads |
+| The CSI driver under TSan | Calls from libraries without instrumentation are ignored, because gRPC's locks are invisible | ramvol's own accesses are still checked |
 
 ## The subject is gone
 
@@ -51,3 +54,25 @@ The first guess was wrong: removed nodes that return do not hide silent ones fro
 Of an earlier epoch, an eviction now frees only what the root knows as a version of a cache. Two things remain. An operator's deletion in step 4 loses the clone, as in 0.3.0, and so does
 the eviction of a version that someone has cloned by its `cache.*` name. And the older layers of a cache can stay in its tenant's quota until an operator deletes them.
 The whole fix is to place no replica on a node before most grantors have stored a count that includes it.
+
+## The final checks
+
+A second reader, who wrote none of them, compared the tests that changed after `7d76cff1`, and found no hidden failure of the product. These were weaker:
+
+| Test | What was lost | State |
+|---|---|---|
+| `FreesAParentOnlyOnceEveryNodeHasReported` | Its new call of `remove_unknown_nodes` could mask the guard | Restored: one case has no such call |
+| The capped links of `test_core_known_issues.py` | Ten runs became one expected failure | Two earlier seeds are plain tests again |
+| The history of outputs | Fewer kills during a publication, and a longer timeout | Restored |
+| The CSI driver under TSan | It replaced inherited options, and ignores uninstrumented libraries | It appends them. The second part remains, for gRPC |
+| The history checker's late takeovers | The known issue of a takeover behind a reader now covers leased API and NBD readers too | Open, until that issue is fixed |
+| The asynchronous read into an unaligned buffer | A call of over 0.5 s may be torn, as documented | Open |
+| Four tests with many jobs or compilers | They are skipped in emulated guests | Open |
+| The test of many mappings | It needs `--full-size` | By design: the smaller one did not fail reliably |
+| The full-size fleet run on one machine | It fills 5% of segments of twice the size, instead of 10% | The same bytes, with more free space for its new cache |
+
+## Scripts whose set-up no longer applied
+
+Three external scripts hold a request to the root in the client's kernel, and deliver it after a later change. They assumed that the client talks to the root leader.
+With the other nodes refusing the client until the request is held, all three pass, through the leader and through a gateway, and all three still show their bug with 0.2.0.
+A fourth needs `recover-root --force`, since the lease now refuses its recovery, and then passes.

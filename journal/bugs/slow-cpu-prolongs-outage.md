@@ -17,5 +17,20 @@ The first suspect was the reader, which fails a read that blocks its invalidatio
 The reads had timed out, as they must after 8 s without a majority. The replicas had been resumed after 2.3 s, but elected a leader only 14 s after they had lost the last one.
 
 At that speed, five idle nodes take most of the CPU. After the pause they and the two mounts opened 357 connections in 13 s, against none before it, and one handshake exceeded its 5 s. So they seem to replace connections
-faster than they can complete them. That is a [known issue](../../docs/known-issues.md). Native daemons with 1.5% of a CPU each recovered at once, so it has no test of its own.
+faster than they can complete them. The next section has the fix. Native daemons with 1.5% of a CPU each recovered at once, so it has no test of its own.
 `test_fault_fails_during_a_long_outage_and_succeeds_afterwards` covers its effect on a mapping.
+
+## The storm of reconnections, reproduced
+
+The simulator shows it once a handshake costs 0.6 s or more. A link gave up an attempt after 2 s, although the node's kernel had accepted it, and the next attempt queued behind the handshake that was just wasted.
+Five nodes with a root, a pause of all three replicas for 4 s, and six seeds. The figures are the seconds from the resumption to a new client's read.
+
+| An accepted attempt waits for | Probes meanwhile | Handshakes of 0.6 s | Of 0.9 s |
+|---|---|---|---|
+| 2 s, as before | Yes | 5.4 to 13.9 | 19.9 to 47.1 |
+| 2 s | No | 4.8 to 9.7 | 14.8 to 23.5 |
+| 4 s | Yes | 3.6 to 5.4 | 8.1 to 15.4 |
+| 4 s | No | 3.6 to 6.1 | 7.2 to 9.1 |
+| **8 s** | **Yes** | 3.6 to 5.4 | 6.3 to 9.1 |
+
+The probes stay, because they find a path that breaks just after the accept. An attempt through a proxy, or one that TCP retransmits, still ends after 2 s. On a saturated link the limit stays at 4 s: with 8 s, attachments expired in `CappedLink.*/2`, probably behind a dropped answer. The table precedes that exception. The test is `SlowCpu.*`. The throttled emulator was not run again.

@@ -23,3 +23,12 @@ releases do not pad their answers. Writes of 1 MiB at 20 to 30% inbound loss the
 Seed 16939 showed a needless handover: a client's report of a waiting write counted for 2 s after that write had been applied. An applied write now ends it.
 
 **Test.** `PartialFault.*Leader*`, and `test_lossy_leader.py`.
+
+## A failed attempt: a link that still carries a trickle
+
+Ten writes of 1 MiB each, in 32 runs with 20 or 30% loss at the leader. With losses in both directions, one run of 16 failed a write. With inbound losses alone, the slowest write took over 6 s in 6 of 16 runs, and 19.1 s in one.
+A trace showed the cause. The write trickles in at 130 to 300 KB/s, so the link never counts as idle, although its prompt round trips outnumber the late ones by seven to one.
+
+`0a440258` ignored the rate at a ratio of four to one. The slowest write then took over 6 s in 1 of 20 runs with inbound losses, and at most 8.4 s. In both directions one of 20 runs still took 14.7 s.
+But a slow path without losses has prompt round trips too, on its control connections, and `SaturatedLink.*` and `SlowLinks.*` had handovers. Keeping the exception for a moving backlog left two of those three failures, and also counting only
+the round trips of data connections left one. So it is reverted. A rule that separates the two cases needs the losses themselves, such as the receiver's count of out-of-order packets in `TCP_INFO`, which the simulator does not model.

@@ -23,3 +23,22 @@ neither, but ended 13 and 16 of 120 on the capped machine. In the third, the upg
 A lossy leader also steps down after 1.5 s, while its followers still wait for it. With 3 s, the loss of a majority was reported after 10.4 s, so that was undone.
 
 Tried without a gain: 128 KiB after 1.5 s, and 48 KiB after 1 s, for overdue entries. Not built: renewals outside the log, which would change the fencing protocol.
+
+## Warnings that reach only part of a cell
+
+`cap-upgrade` on 40 simulated nodes had elections in 3 of the new seeds 301 to 360. A trace showed that in the first 1.3 s, only 24 to 31 of the other 39 nodes heard any warning from the capped one. In all three seeds, two followers that had heard none elected a leader.
+A node now forwards a warning to all its peers, at most once in 2 s. The test is `LossWarning.*`.
+
+**R7 is still missed.** Seeds 401 to 460 then had no error, lapse or rebuild, but again 3 with an election. The two that were traced have another cause: the capped leader heard no answer of either follower for 3 s, and stepped down.
+With 4.5 s instead, those three seeds passed, seed 345 still had two elections, and no scenario test failed because of it. That was not kept: a call fails 6.5 s after its last progress, which assumes 3 s here and 3 s at the followers, and too few seeds were run to show that the bound of 10 s holds.
+
+## A write timed out just after its queue had started to move
+
+After unrelated changes, `CappedLink.*/2` failed with its fixed seed. The cap had dropped one writer's packets for 7.5 s. Its new connection then moved data, and the leader had answered once since, when the write reached its timeout of 8 s.
+The time in a queue starts only with a second such answer. A first one within the last second now defers the timeout too, up to the existing test at 9.5 s.
+
+## A leader that keeps its term, but not its claims
+
+The 4.5 s above were rejected because stepping down did three things at once: it ended the leader's answers to clients, on which the bound of 10 s rests; it started its followers' timers; and it made an election certain.
+The first two still happen after 3 s. The leader then answers no probe, and its heartbeats lack `kHasQuorum`. Only the third waits until the followers' own 3 s have passed, so an answer in that time ends the episode.
+The tests are `SaturatedLeader.*`. [simulator.md](../design/simulator.md) has the result of R7.

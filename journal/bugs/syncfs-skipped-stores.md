@@ -24,3 +24,5 @@ Both cases of the test above with a lease, and `test_sync_saves_stores_to_a_file
 
 Using the notification for every file would also end the broken leases, the inotify events and the reading of /proc/locks. It was rejected by reading: `invalidate_inode_pages2_range` also drops pinned pages,
 so the `sync` of any process of the machine would [lose direct reads](direct-read-into-dropped-pages.md) into any mapping. That loss now exists for the two kinds of file above. A detached mount is still skipped.
+
+A detached mount and the time beside many locks now have tests that are expected to fail: `test_syncfs_saves_the_stores_of_a_detached_mount` and `test_locks_do_not_slow_syncfs`.

@@ -58,3 +58,16 @@ within 5 s of leaving one keeps it that long.
 
 Random runs with a root found one more election, in 3 of 1,000 seeds: a volume is created just after the cut, its first leader is the node that is cut from the root,
 and its followers exist 2 s before it does. That happens once, and the check allows it.
+
+## Cuts in one direction, and clock rates
+
+A known issue said that one broken path had caused a second election with clock rates 20% apart, for an unknown cause. 739 new random seeds with that profile and those rates had none. A sweep found one kind of election: a link has needed a proxy
+twice and so keeps it, and the next cut, in one direction, is on the path to that proxy. Whether that is the case of the report is not known, since its seed was not recorded.
+
+| Of 120 seeds; the leader's output or input is cut | Equal rates, output | Slow leader, output | Fast leader, input | The six other cases |
+|---|---|---|---|---|
+| Before | 7 | 1 | 1 | 0 |
+| A follower whose link to the leader has a proxy waits a second longer. Not kept: the proxy was the leader's | 6 | 1 | 1 | 0 |
+| **A link with a proxy also probes the direct path while its ping is unanswered** | 0 | 0 | 1 | 0 |
+
+The follower's frames still passed the proxy, so the leader's link had not counted as silent. The last election remains, with a leader whose clock is half again as fast as its followers' (`OneWayCuts.*`).

@@ -1,5 +1,7 @@
 # Gateways, and what a job costs the root leader
 
+[Relays](session-relays.md) supersedes the CPU figures, [dormant groups](dormant-groups.md) those of many keys, and [fairness](tenant-fairness.md#floods-of-writes) those of the flood.
+
 **Problem.** Each job made its own TLS connection to the root leader, and cost it about 30 messages. The target is 2,000 jobs per second on a quarter of a core,
 90% of the throughput at twice the capacity, and no failed job in a burst of 40,000. [The design](../../docs/design/gateway.md) has the protocol. **The CPU target is missed.**
 

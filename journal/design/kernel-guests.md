@@ -43,3 +43,17 @@ In the history tests, 6.12 warned in `__folio_mark_dirty` that a page which is n
 `fuse_send_write_pages` clears that flag when a write fails, even if the page is mapped, and the next store dirties the page. A
 mount that has failed must refuse writes, so it cannot avoid this, and the runner accepts that one warning. A host with
 `panic_on_warn` would panic.
+
+## Guests on an overloaded host
+
+The first run for 0.4.0 shared 32 CPUs with a load of 80 to 200, and the hypervisor withheld up to 64% of their time. That exposed two faults of the guests themselves.
+
+**A clock that ran 13 times too fast.** One of 27 boots measured a TSC of 196 MHz in place of 2,596, because it was preempted during the calibration, and `tsc=reliable` kept that rate.
+The guest now gets the host's rate as `tsc_early_khz`.
+
+**No packet for seconds, on Linux 6.1.** Of the first 100 tests, 13 of 58 failed on 6.1 and none of 42 on 6.12, mostly with lapsed attachments while every daemon ran. The first guess was the mount's `SCHED_IDLE` reply,
+but that cannot silence the daemons. A sampler under `SCHED_FIFO` showed `ksoftirqd` runnable, and without any CPU time for 8 s, just after it had been charged 84 ms.
+An emulated guest has no steal time, so the host's preemption counts as the run time of its current thread. A thread at nice 0 repays that 87 times to each busy daemon at nice -20.
+Linux 6.1 leaves every softirq to a runnable `ksoftirqd`, so loopback packets and timers waited too; one guest logged an RCU stall for that reason. An emulated guest now runs `ksoftirqd` at nice -20.
+
+On hardware the charge is a few milliseconds at most. By the same arithmetic, a daemon that saturates a CPU on 6.1 could delay that CPU's softirqs by some 100 ms. This was not measured.

@@ -5,7 +5,7 @@
 ## Problem
 
 Each job of a cache needs a private, writable copy of a sealed version. With 1 GB in 50,000 files its command must start within 0.25 s, or 1 s beside
-63 others, and publishing may add 0.25 s. [layer-lifetime.md](layer-lifetime.md) has the servers' half, and [performance.md](../../docs/performance.md#caches)
+63 others, and publishing may add 0.25 s. [layer-lifetime.md](layer-lifetime.md) has the servers' half, and [performance-0.2.md](../measurements/performance-0.2.md#caches)
 the machines and the current figures. Their links carried only 40 to 60 MB/s, which weighs against every design that moves data.
 
 ## Layers or a plain copy

@@ -51,3 +51,39 @@ How much of the delay that explains was not measured. A smaller run, with two jo
 
 **A wrong guess** was that the threads could not keep up: they did, so the eviction gained nothing here, and only bounds the delay when they cannot. A cache that reuses its memory is nearly as fast as none. So the rest is the
 cost of new memory in these VMs, whose host allocates it on first touch. The large run was not repeated with the threads.
+
+## What delayed those writes
+
+On a quiet machine the large run still gave a p99 of 0.55 to 1.47 s with the threads, from 0.85 to 1.2 ms. So the page faults were not its cause. Smaller runs, with 17 nodes on four CPUs and the jobs on others (`--job-cpus`), were traced.
+
+| Suspect | Evidence | Result |
+|---|---|---|
+| Replies to local clients | A second pass, with only hits, had a p99 of 1.3 ms, against 35 ms while the caches filled | No cause |
+| New memory | A cache of 64 MiB still gave 19 to 38 ms | A small part. A slab's fault cannot be preempted for up to 4 ms in these VMs |
+| The descriptor table | The loop was blocked for 23 to 35 ms at a time, in `synchronize_rcu` below `accept4` and `socket`. The kernel does that when the table of a process with threads doubles, and the cache adds both threads and connections | **Fixed:** the daemon grows its table to 16,384 entries before its first thread |
+| Input from many caches | One iteration read up to 256 KiB from each of them before it sent anything | **Fixed:** those connections have an epoll of their own, of which an iteration serves one. Iterations of over 1 ms then took about 2% of the loops' CPU time |
+| Daemons that share a CPU | After both fixes, most of the remaining delay was the wait of a woken daemon behind another | Only in this benchmark |
+| The load generator's flow control | With 99 starved daemons, the only budget that stayed low was that of the generator: down to 63 KiB, while the daemons' median was over 40 MiB. One client writes to all volumes, so it takes the slow pongs of all its peers for a queue on its own link. Its open loop then queues for seconds | Only a client of many starved nodes |
+
+**The target is still missed.** With five nodes on five CPUs of a noisy VM, four jobs and 700 MB, the p99 rose from 4.3, 1.4 and 4.4 ms to 19.0, 6.3 and 9.2 ms. Single runs with 17 nodes showed no gain beyond their noise, with or without
+a `sched_yield` after each slice. Both fixes rest on the traces. The large run was not repeated with them. The next design would run the cache and its connections on a thread of normal priority, which a daemon's loop preempts.
+
+## Other checks
+
+| Case | Without cached data | With it |
+|---|---|---|
+| A lone job's first read of 2 GB through a growing cache, on eight reserved CPUs; two runs | 3.25 and 3.41 s | 3.01 and 3.24 s |
+| A node's rebuild, with six segments of 512 MiB that are 87% full and full caches; three runs, scaled down | 0.37 to 0.44 s | 0.39 to 0.53 s |
+
+So the earlier 4.8 s of a first read did not recur, without a change that explains it. That run had two jobs beside the load generator. New memory costs these VMs 0.56 GB/s, and memory that the guest has just used 25 GB/s.
+
+## Other writes on an idle machine
+
+`bench/sealed_reads.py --write-seconds 5` at `c9d484f8`, on a 32-core EPYC, with the jobs on CPUs of their own. Both set-ups are scaled down. Three runs:
+
+| Set-up | p99 before the jobs, ms | Beside them, ms |
+|---|---|---|
+| 99 nodes, 256 jobs on 8 CPUs, 150 MB | 0.97 / 0.97 / 1.02 | 3.9 / 4.6 / 4.6 |
+| 15 nodes, 39 jobs on 15 CPUs, 600 MB | 0.84 / 0.87 / 0.77 | 18.6 / 3.7 / 7.4 |
+
+The target of twice the p99 is missed. The 0.55 to 1.47 s of `edc7ec71` are from 1 GB with shared CPUs, so these runs do not show what the fixes gained.

@@ -51,6 +51,8 @@ Leaving the directory unmounted would show the files of an earlier job and leave
 
 ## A full cache
 
+Superseded by [a mark on the version](cache-merges.md#a-full-cache).
+
 A threshold on the version's usage would make a tool with a limit near the size start cold in every other job. The evidence is `ENOSPC` in a job that then publishes nothing, so one job still fails.
 A job that has restored a full fallback key cannot delete it, and fails until a job of that key has.
 

@@ -25,7 +25,7 @@ ones, so a creation looks at 66 nodes, whatever the size of the fleet.
 
 Random placement needed no code of its own: it is one cell as large as the fleet, in which the least reserved
 nodes are taken and ties are broken at random. `cluster init --cell-size` selects it. A creation then looks at
-every node. [docs/scale.md](../../docs/scale.md#cells-against-random-placement) has the simulated comparison.
+every node. [scale-0.2.md](../measurements/scale-0.2.md#cells-against-random-placement) has the simulated comparison.
 
 | Simulated, with chunks of 512 KiB | Cells of 33 | Cells of 66 | Random, 800 nodes |
 |---|---|---|---|

@@ -42,6 +42,7 @@ cores, nearly all of it compiling.
 | `accept_previous_generation` | `Reads.AreNotConfirmedByRepliesToThePreviousDaemon` | none |
 | `deduplicate_by_high_water_mark` | `WarmRestart.RepeatsARefusalThatALaterSuccessFollowed` | 3 |
 | `omit_absent_ranges` | `PageState.LosesTheDiscardedPagesInACopyPass` (new) | 2 |
+| `reuse_page_of_io_thread` | `PageState.KeepsAFreedPageUntilItsSendBarrierIsPassed` (new) | Not timed |
 | `reuse_page_of_queued_send` | `PageState.KeepsAFreedPageUntilItsSendIsFlushed` (new) | 38 |
 | `cache_negative_lookup_in_reader` | Random seeds | 0 |
 | `cache_negative_lookup_in_kernel` | `test_file_coherence.py` | not simulated |

@@ -1,5 +1,7 @@
 # A mount of its own for private directories
 
+Its direct writes, its own repairs of the kernel's pages and its figures are superseded by [the return to the writer's path](../bugs/private-mount-lost-direct-reads.md).
+
 ## Problem
 
 A cache's clone was served by the writer of a shared volume, in the mode `--async`. That writer must never answer after a successor has written, so its kernel caches no attributes:

@@ -1,5 +1,7 @@
 # Read leases, and one confirmation for each call
 
+**Partly superseded**, from "Readers without a lease" on, by [the round trips of a reader](reader-round-trips.md).
+
 **Problem.** Reading 2,500 files of a live volume took 61 s at a round trip of 1.5 ms, and as long again the second time. Each of 18 requests for a file was confirmed.
 Since fanotify went, a reader's `sendfile` could also return a page that was older than another reader's `read`. [The design](../../docs/design/read-leases.md) has the protocol.
 

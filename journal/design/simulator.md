@@ -110,3 +110,42 @@ its reach. The checker tolerated that, and no longer does (`RootAndVolumeLoss.*`
   volume takes one write at a time. Bugs 7 and 8 appeared once they went to `block` volumes.
 - One seed found no progress for 10 s with only the leader paused. Its heartbeats, which an earlier fault had
   delayed by up to 12 s, kept arriving. The end of the faults now delivers all delayed frames.
+
+## The runs of 0.4.0
+
+The machine had a load of 50 to 200, and its host withheld up to half of the CPU time. So the planned sizes were not reached before the code was frozen.
+
+| Code | First seed | Seeds run | Failed |
+|---|---|---|---|
+| `7d76cff1` | 1,000,000 | About 9,500 | 1001609, 1006455, 1008627 |
+| `7d76cff1`; only one broken path, with clock rates 20% off | Selected from 2,000,000 | 739 | None |
+| With the fixes of the simulated reader, the saturated leader and the uncounted nodes | 1,010,000 | 9,454 | 1015103 |
+| `39e01d42` | 1,020,000 | 15,948 | 1027427 |
+| `24d4233a`, the final `src/` | 1,200,000 | 100,000 | 1202109, 1213959, 1219686, 1225185, 1250250, 1255038, 1258885, 1270531, 1273162, 1275272, 1282568 |
+
+| Seed | Symptom | Cause | State |
+|---|---|---|---|
+| 1008627 | A job published the files of a deleted key | [A deletion that spared a later version was not stored](../bugs/deleted-cache-is-published-again.md) | Fixed |
+| 1006455, and earlier 700104 | A writer of a full volume waited over 10 s | The simulated reader unmounted before it had sent the poll that ends its session. It now waits up to 500 ms, like a real mount. 700104 already passed at `7d76cff1`, so its cause is known only from its old trace | Fixed in the simulator |
+| 1027427 | An update got `invalid_argument` | A deletion had overtaken it, and a recovered root kept that volume as a layer. The check now accepts exactly that case | Fixed in the check |
+| 1001609, 1015103 | A write took 10.2 and 21.0 s | Budgets of under 40 KB and a series of faults. The first was deferred for 3.3 s of progress; the second's progress was not traced | Open: "a series of network faults" |
+| 1202109 | No write within 10 s after the faults | After the lapse of its predecessor, the successor read 2.0 MB and wrote 1.7 MB through a budget of 56 KB | Open |
+| 1213959 | The same | The leader was a replica that had just been copied, and refused all grants for over 5 s after the lapse. We infer, but have not shown, that it [could not trust the grant's age](../bugs/copied-grant-age-from-a-jumped-clock.md) | Open |
+| 1225185 | The same | The leadership was transferred 1.6 s after the last fault, and the attachment lapsed 1 s later. The new leader still answered `busy` with "0.0 s left" 3.6 s after that, and granted nothing in 7.5 s. That looks like 1213959 | Open |
+| 1219686 | The same | After two jumps of clocks with rates 20% off, a grant lapsed at once, and its successor waited 11.3 s. Not analyzed further | Open |
+
+In seed 1250250, which has only daemon crashes, a leader transferred its leadership 50 ms after a restart of another node. That is no election by timeout, but a warm restart must not change the term. The reason for the transfer was not traced.
+
+Seeds 1273162 and 1282568 finalize an upgrade, and a client gets `invalid_argument`. In the first, a deposed leader that was still at feature level 2 answered a request of level 3 with `kInvalid`.
+`ReaderService` takes that level from its own state, which can be stale, so the verdict should probably be a retry. Seed 1275272 is another late takeover. In 1255038, 1258885 and 1270531 one operation took 10.1 to 11.9 s. Those four were not traced, and none of these six has a test yet.
+
+The other open ones exceed a bound on time. Such a run ends at that point, so its history is not checked. No fix was attempted for the table's last four, which `test_takeover_after_several_faults` expects to fail.
+
+**The fleet.** All 20 scenarios passed on 100 nodes with 4,000 volumes and seed 1: `upgrade-10min` at `7d76cff1`, and the others at `39e01d42`. None ended on 1,000 nodes, where a simulated second took 14 s.
+A node's rebuild took 9.9 s after its detection, and that of a rack's 968 GB took 17.5 s. The slowest operation during the ten-minute upgrade took 33 ms.
+
+**R7.** At `39e01d42`, `cap-upgrade` on 40 nodes had no election, error or rebuild in the 58 new seeds 2001 to 2058; the last two of the 60 were not run. That does not show that the longer term of a saturated leader is the reason.
+In the first 20 s of the cap in 40 other seeds, no leader was without answers for 3 s, which is the case that it changes.
+
+**Planted bugs.** 123 of 124 were caught: 119 were run at `7d76cff1`, in parts and with the tests built at `-O0`, and the five with system tests on the final `src/`. `publish_deleted_clone` survived, because the root now erases the record of a deleted
+cache clone before the test published it. `Caches.PublishNoDeletedVolumeThatStillHasAReplica` catches it. The command itself had been broken by a false warning of GCC 12 outside a unity build.

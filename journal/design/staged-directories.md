@@ -104,4 +104,22 @@ So the limits follow the usage. Four processes that created 200,000 files in 256
 | `/proc` was searched in every iteration of the loop, at nice -20 | In an emulated guest it starved the other jobs in 8 of 8 runs | Only after an open or a close; 0 of 8 |
 | The upload opened every file that had been closed after writing | The next writer of a FIFO got `EPIPE` | The type is checked through `O_PATH` first |
 
-A refused `fallocate` of a background process stays invisible, since a tmpfs counts no refusals. It has a test that is expected to fail.
+## `ENOSPC` that a background process hides
+
+A FUSE output is not published if a change fails with `ENOSPC` after the command's exit. A tmpfs keeps no trace of that, so the first version compared the usage with the limits every 10 ms.
+It missed a refused `fallocate`, and a partial file that was removed at once: both cases of `test_ignored_refusal_after_the_command_prevents_the_publication` published.
+
+| Option | Verdict |
+|---|---|
+| Raise the limits at the exit, and take any usage above the quota for a refusal | A `fallocate` above the raised limit is still refused without a trace, and a paused `run` would let a writer take that much memory |
+| Keep each file open, so that a removal frees nothing | A truncation still does |
+| Pre-content events of fanotify; the warnings of quotas | The first needs ext4, XFS or Btrfs. The second changes the error to `EDQUOT`, and root passes the limit |
+| A perf counter on `raw_syscalls:sys_exit` with the filter `ret == -ENOSPC`, from the job's start | Every system call of the machine would pass that tracepoint for the whole job |
+| The same counter on each descendant that outlives the command | Chosen. A job without one opens none. It cannot tell file systems apart, so `ENOSPC` elsewhere also fails the job |
+
+A counter for the whole machine would fail a job for its neighbour's full disk. So a process outside the job, and io_uring, still have only the comparison. The former has a test that is expected to fail.
+
+## ACLs and security labels
+
+The first importer omitted them, so a job could succeed and publish other permissions than it had set. On FUSE the call fails with `EOPNOTSUPP`. A tmpfs has no option that refuses them, so the import fails instead, and names the file.
+That is stricter than FUSE for a tool that ignores the error, such as Python's `shutil.copy2`. But a default ACL has by then changed the modes of later files, so no tree could be published that equals the one of FUSE.

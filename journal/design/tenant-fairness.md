@@ -1,9 +1,9 @@
 # Fairness between tenants
 
-[Gateways](gateway.md#tenants) supersedes the rate limit and the figures of the flood.
+[Gateways](gateway.md#tenants) supersedes the rate limit, and [floods of writes](#floods-of-writes) has the latest figures of the flood.
 
 The target: a tenant that floods creations and writes at most doubles the 99th percentile of another tenant's job starts, and 10,000 tenants and 100,000 keys do not
-slow a start. All figures are from one shared VM with 32 cores, whose load average from other work is given. **No run had a quiet machine, so the first target is not shown.**
+slow a start. Unless a row says otherwise, the figures are from one shared VM with 32 cores, whose load average from other work is given.
 
 ## The root's queue
 
@@ -21,6 +21,31 @@ shorten the iterations too, but 8 requests at a round trip of 50 ms allow only 2
 
 The other load inflates the baseline of the last three rows, so their ratios are optimistic. Writes within a machine have no such limit, and probably exceed the target on a quiet machine. The next step is a limit on
 each tenant's uncommitted bytes in `WriteAdmission`, near the product of its rate and its shortest commit time.
+
+## Floods of writes
+
+With 8 clients of each kind on five nodes and 8 reserved cores, creations alone raised the p99 from 42 to 45 ms. The writes were the cause: 64 MiB of them were open, and the leaders admitted all.
+One run for each row, of 100 or 150 starts, on a busy machine:
+
+| Limit on a node's uncommitted writes | Start without the flood: p99, ms | With it: p50, p99 | The flood's MiB/s |
+|---|---|---|---|
+| What commits in 250 ms | 45 | 87, 157 | 1,709 |
+| Fixed at 2 MiB | 46 | 62, 82 | 1,606 |
+| Fixed at 512 KiB | 45 | 46, 75 | 1,504 |
+| Fixed at one write | 48 | 45, 60 | 1,382 |
+| For each tenant, what commits in twice the path's time and 0.5 ms; two rounds | 47; 54 | 50, 71; 75, 159 | 1,644; 1,530 |
+
+A fixed limit would cap a long path. `QueueLimit` keeps the last design, with 1.5 times the path's time and 0.25 ms. It applies only while a node has had requests of two tenants within a minute.
+It costs a burst a few round trips to grow from 512 KiB, and a modelled path of 50 ms a tenth of its throughput.
+
+With that, 8 and 8 clients on five nodes, and about 200 starts in each half of a run:
+
+| Machine | Start without the flood: p99, ms | With it | Ratio |
+|---|---|---|---|
+| 32 EPYC cores, otherwise idle; the flood had 1,219 to 1,391 creations/s and 1,105 to 1,463 MiB/s | 48.4; 42.7; 52.4 | 67.8; 61.0; 82.3 | **1.40; 1.43; 1.57** |
+| 8 reserved cores of a busy machine, which the flood's 16 processes saturate; 150 starts | 160; 68 | 361; 135 | 2.26; 2.00 |
+
+So the target holds unless the flood also takes the CPUs of the jobs.
 
 ## Links
 

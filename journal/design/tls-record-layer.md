@@ -1,5 +1,7 @@
 # The TLS record layer
 
+Its verdict on I/O threads is superseded by [io-threads.md](io-threads.md).
+
 ## Problem
 
 TLS is the default between machines. With it, a write of the mix cost 760 µs of CPU over the client and three replicas, against 348 µs without, and three nodes stored 3,900 writes/s instead of 10,000.
@@ -49,3 +51,33 @@ Three alternating runs, whose plaintext figures show how much the machine varied
 
 There the gain lies within the range of 0.3.0, and the targets of 430 µs and 1 GB/s are missed. On family 26, one run of the rebuild gave 1.0 GB/s. The start is the gain of [early copies](early-copy.md).
 **A wrong guess:** that the copies were a large part of the cost. It is mostly the cipher. What is left to try is a library with vector AES-GCM for AVX2, which Debian 12 lacks, and I/O threads.
+
+## Without AVX-512
+
+One core of an idle EPYC (family 25), which has vector AES for AVX2. Nanoseconds to encrypt one record that is in the cache, as the best of six runs.
+
+| Cipher | 100 B | 4 KiB | 16 KiB | CPU for a write of the mix, µs; three runs in turn |
+|---|---|---|---|---|
+| GCM, OpenSSL 3.0 | 302 | 1,229 | 4,096 | 623 / 648 / 651 |
+| GCM, OpenSSL 4.0 | 305 | 1,218 | 4,082 | |
+| GCM, Intel's library 1.3 | 55 | 987 | 3,924 | 588 / 756 / 626 |
+| **GCM, libgcrypt 1.10, Debian 12's** | 168 | 868 | 3,266 | 522 / 615 / 604 |
+| The same, after gathering a record's pages | | | | 545 / 611 / 640 |
+| GCM, libgcrypt 1.12 | 380 | 752 | 2,346 | |
+| OCB, libgcrypt 1.10 | 156 | 352 | 1,176 | 508 / 522 / 549 |
+| No TLS | | | | 339 / 389 / 404 |
+
+Debian 12's libgcrypt has vector AES for AVX2, but not yet the vector multiplication for GCM's hash. It is used on such CPUs, except in FIPS mode, where it refuses a caller's nonce. A newer version gains further without a change here.
+OCB is nearly three times as fast in the cache, but saved only an eighth of a write, and TLS 1.3 has no cipher suite with it. We did not leave the standard for that, nor write a cipher of our own.
+
+## Review
+
+A model that had not written the layer reviewed it.
+
+| Finding | Fix |
+|---|---|
+| A KeyUpdate with a value above 1 was accepted | It closes the connection |
+| Traffic secrets, and the keys derived from them, stayed in freed memory and on the stack | `net/wiped_value.h` |
+| One read of 256 KiB could hold 9,700 key updates, each of which costs three HMACs and a key schedule on the event loop | A peer may update 256 keys early, and otherwise one in 1,024 records |
+
+A KeyUpdate that is split over records is refused, although the standard allows it. No release sends one.

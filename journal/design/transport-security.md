@@ -54,3 +54,21 @@ Frames between two network namespaces, from `tests/transport/transport_probe`:
 The first version encrypted a whole flush and then sent it, so the receiver was idle meanwhile. Sending
 each 128 KiB as it is encrypted cut the p50 of a 1 MiB frame on loopback from 1,475 / 1,005 / 1,342 µs to
 604 / 929 / 978 µs. Kernel TLS would save one copy on each side; it was not tried.
+
+## Cost of each transport in version 0.1.0
+
+This precedes the [record layer](tls-record-layer.md) of 0.4.0. One process sends frames and another acknowledges them, without replication. Median of three runs on a
+shared 32-core AMD EPYC VM. TCP and TLS cross a veth pair between two network namespaces, with BBR.
+CPU time is that of both processes.
+
+| Frames | Unix socket | TCP | TLS |
+|---|---|---|---|
+| 4 KiB, depth 1: p50 | 11 µs | 16 µs | 24 µs |
+| 4 KiB, depth 64: CPU per frame | 1.7 µs | 2.5 µs | 7.3 µs |
+| 1 MiB, depth 4: CPU per frame | 365 µs | 1,040 µs | 1,540 µs |
+
+```sh
+cmake --build build --target transport_probe
+build/tests/transport_probe 127.0.0.1:7400 --secret-file secret --serve &
+build/tests/transport_probe 127.0.0.1:7400 --secret-file secret --tls always --depth 64
+```

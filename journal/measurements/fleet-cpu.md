@@ -1,5 +1,7 @@
 # The CPU time of 800 nodes on one machine
 
+[Dormant groups](../design/dormant-groups.md) supersedes the figures of the idle node.
+
 **Problem.** 250,000 writes of 4 KiB per second saturated 32 cores, with a p99 above 1 s. A node with 113 replicas
 and its attachments took 1.39% of a core, against a target of 1%. So the idle fleet alone took 11 cores.
 
@@ -70,7 +72,7 @@ different machines everywhere but in this benchmark.
 
 ## The rate at which the p99 holds
 
-With Zipf traffic, [five-minute runs](../../docs/scale.md#peak-load-c1-c2) were to double the rate of `049eba2`. **They did not.**
+With Zipf traffic, [five-minute runs](scale-0.2.md#peak-load-c1-c2) were to double the rate of `049eba2`. **They did not.**
 
 **Profile.** At a p99 of 10 ms, a quarter of the nodes' CPU time is still idle. Wake-ups and task switches are 24% of the rest, and no function of the daemon is above 2%.
 Without pinning, the p99 is above 30 ms even at 10,000 writes/s, in both versions.

@@ -2,7 +2,7 @@
 
 **Problem.** Upgrades, pauses and rebuilds had run on at most 800 idle real nodes, with megabytes of data. The
 design target is 1,000 nodes with 240 GB each, which no machine of ours holds. Production code must not know
-that it is simulated. All figures here are simulated; [docs/scale.md](../../docs/scale.md#simulated-fleet-c5) has the current ones.
+that it is simulated. All figures here are simulated; [scale-0.2.md](scale-0.2.md#simulated-fleet-c5) has the later ones.
 
 ## Bytes that are not stored
 

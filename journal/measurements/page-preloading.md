@@ -1,5 +1,7 @@
 # Preloading the page cache
 
+Its last section is superseded by [the limit of a job that reads its whole cache](warm-cache-limit.md).
+
 ## Problem
 
 A warm job that reads a whole cache of 1 GB in 50,000 files was [slower than one that unpacks an archive](cache-speed.md): 14.7 s against 3.4 s without a local node, on the shared writer's mount.

@@ -3,7 +3,7 @@
 **Question.** When an anchor dies in a nearly full cell, does every volume heal without an overflow,
 how fast, and what do foreground writes pay? The goal is a write p99 of at most twice its earlier value.
 
-[Scale](../../docs/scale.md#anchor-loss-r6) has the current figures and their command.
+[scale-0.2.md](scale-0.2.md#anchor-loss-r6) has the later figures and their command.
 
 ## First runs
 

@@ -1,5 +1,7 @@
 # The cost of a FUSE request, and the limit of a shared volume's writer
 
+[writer-modes-0.4.md](writer-modes-0.4.md) has later changes and figures, also for the default mode.
+
 Figures are from a 32-CPU EPYC (family 26) VM with Linux 7.3.0, on 4 CPUs beside other work. The same run varied by up to 40%, so only counts, and differences that repeated, are used.
 
 ## The roofline

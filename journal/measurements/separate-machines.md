@@ -402,7 +402,7 @@ sessions 190 times per second. That load sustains itself.
 
 ### The third run
 
-[Scale](../../docs/scale.md#whole-jobs-on-100-machines-c6) has its figures, at `5d2d11f`. The short jobs ran only in their own phases, so that an overloaded root could not hide the other faults.
+[scale-0.2.md](scale-0.2.md#whole-jobs-on-100-machines-c6) has its figures, at `5d2d11f`. The short jobs ran only in their own phases, so that an overloaded root could not hide the other faults.
 
 - **The upgrade was not clean.** The burst of 30,000 creations took 69 s instead of the planned 30, so it was still ending when the root leader restarted first. Four of the new
   volumes held an election 3 s later. **The cause is not established.** The remaining 600 s had no election or error.
@@ -417,3 +417,5 @@ sessions 190 times per second. That load sustains itself.
 **A false violation.** The checker reported `read_before_write`: a `sendfile` had returned zeros that "only a later discard" explained. A new writer had punched that hole during the read. But the
 previous writer, paused for 12 s, punched the same slot 5 s later and got `EIO`. That discard has an unknown outcome and precedes the successor's writes in the order, so it was the earliest match. The checker
 now leaves out a discard that was sent after a later writer's acknowledged write. That is stricter: had it applied, its zeros would be a `stale_read`.
+
+Version 0.4.0 has [its own entry](fleet-0.4.md).

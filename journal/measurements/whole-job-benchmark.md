@@ -72,7 +72,7 @@ The counts of FUSE requests, from one traced run on loopback, show the cost bett
 ## `--async` from commit to commit
 
 Multiples of tmpfs time on separate machines, from one to three runs. Different lines ran on different machines.
-[Performance](../../docs/performance.md#whole-jobs) has the current figures.
+[performance-0.2.md](performance-0.2.md#whole-jobs) has the later figures.
 
 | Commit, and what it added | Condition | `cxx` | `node` | `python` |
 |---|---|---|---|---|
@@ -123,7 +123,7 @@ Seconds from a machine with no node. Unlike ramvol's readers, the peers' answer 
 
 ## `6f01422` against `2eeacd0`
 
-`2eeacd0` has neither flow control by credits, nor extended attributes, nor clones. It ran alternately in the runs of [Performance](../../docs/performance.md#whole-jobs), on a cluster of its own on the same machines.
+`2eeacd0` has neither flow control by credits, nor extended attributes, nor clones. It ran alternately in the runs of [performance-0.2.md](performance-0.2.md#whole-jobs), on a cluster of its own on the same machines.
 These are ratios of medians, so below 1 is faster.
 
 | Time against `2eeacd0` | `cxx`, `node`, `python` |

@@ -4,8 +4,6 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
-#include <iterator>
 #include <vector>
 
 #include "os/process_stat.h"
@@ -17,8 +15,7 @@ namespace fs = std::filesystem;
 
 std::optional<int> read_thread_exit_status(const fs::path& thread_directory) {
   constexpr std::int64_t kExitingFlag = 4;  // PF_EXITING.
-  std::ifstream file(thread_directory / "stat");
-  const std::string text(std::istreambuf_iterator<char>(file), {});
+  const std::string text = read_stat_file(thread_directory);
   if (parse_stat_field(text, StatField::kParentId) != getpid() ||
       (parse_stat_field(text, StatField::kFlags).value_or(0) & kExitingFlag) == 0 ||
       parse_stat_field(text, StatField::kVirtualBytes) != 0) {

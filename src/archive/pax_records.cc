@@ -17,6 +17,7 @@ constexpr std::size_t kTypeFieldOffset = 156;
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr std::string_view kGnuAttributePrefix = "SCHILY.xattr.";
 constexpr std::string_view kBsdAttributePrefix = "LIBARCHIVE.xattr.";
+constexpr std::string_view kMemberCountPrefix = "ramvol member_count=";
 constexpr std::array kTimeRecords = {std::pair{"atime", &InodeAttributes::access_time},
                                      std::pair{"mtime", &InodeAttributes::modification_time},
                                      std::pair{"ctime", &InodeAttributes::change_time}};
@@ -131,8 +132,7 @@ Result<void> read_pax_records(std::string_view headers, ImportedInode& inode) {
 
 // Of two records with one key, the later counts. The first block, whichever its type, becomes the
 // extended header.
-std::string add_pax_records(std::string headers, const Inode& inode) {
-  std::string added_records;
+std::string add_pax_records(std::string headers, const Inode& inode, std::string added_records) {
   for (const auto& [name, value] : inode.extended_attributes.get_values()) {
     const std::string escaped_name = absl::StrReplaceAll(name, {{"%", "%25"}, {"=", "%3D"}});
     added_records += format_pax_record(std::string(kGnuAttributePrefix) + escaped_name, value);
@@ -159,6 +159,20 @@ std::string add_pax_records(std::string headers, const Inode& inode) {
   result += records;
   result.resize(divide_rounding_up(result.size(), kTarBlockBytes) * kTarBlockBytes);
   return result.append(headers, headers.size() - kTarBlockBytes);
+}
+
+std::string format_member_count_record(std::uint64_t member_count) {
+  return format_pax_record("comment", fmt::format("{}{}", kMemberCountPrefix, member_count));
+}
+
+std::uint64_t read_member_count(std::string_view headers) {
+  for (const auto& [key, value] : find_pax_records(headers).value_or(PaxRecords())) {
+    if (key == "comment" && value.starts_with(kMemberCountPrefix)) {
+      return parse_leading_number<std::uint64_t>(value.substr(kMemberCountPrefix.size()))
+          .value_or(0);
+    }
+  }
+  return 0;
 }
 
 // The length counts its own digits.

@@ -47,6 +47,7 @@ class VolumeExport {
 
   Result<ExportProgress> write_volume() {
     RAMVOL_RETURN_IF_ERROR(load_tree());
+    writer_.declare_member_count(count_members());
     RAMVOL_RETURN_IF_ERROR(queue_tree());
     while (!items_.empty()) {
       RAMVOL_RETURN_IF_ERROR(write_first_item());
@@ -95,6 +96,14 @@ class VolumeExport {
                             "volume={} was written during its export, so the stream is "
                             "invalid; repeat it when the writer is idle, or seal the volume",
                             channel_.get_info().volume_name);
+  }
+
+  [[nodiscard]] std::uint64_t count_members() const {
+    std::uint64_t member_count = 1;  // The root directory has no name.
+    for (const auto& [inode_id, inode] : state_.tree.get_inodes()) {
+      member_count += S_ISSOCK(inode->attributes.mode) ? 0 : inode->parent_ids.size();
+    }
+    return member_count;
   }
 
   Result<void> queue_tree() {

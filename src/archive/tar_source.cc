@@ -84,9 +84,14 @@ class TarReader {
     }
     RAMVOL_RETURN_IF_ERROR(builder_.update_inode(kRootInodeId, default_directory_));
     archive_entry* member = nullptr;
+    std::uint64_t member_count = 0;
+    std::uint64_t declared_count = 0;
     for (int status = 0; (status = read_header(member)) != ARCHIVE_EOF;) {
       if (status != ARCHIVE_OK && !is_encoding_warning(status)) {
         return make_archive_error("the tar stream has a truncated or damaged header");
+      }
+      if (++member_count == 1) {
+        declared_count = read_member_count(get_headers());
       }
       const std::string_view path = get_member_text(archive_entry_pathname(member));
       if (const Result<void> result = import_member(member, path); !result) {
@@ -97,7 +102,14 @@ class TarReader {
         return make_archive_error("the tar stream is truncated");
       }
     }
-    return check_end_marker();
+    RAMVOL_RETURN_IF_ERROR(check_end_marker());
+    if (member_count < declared_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tar stream was exported with member_count={}, but ends after {}; a "
+                        "header is damaged, or members were removed",
+                        declared_count, member_count);
+    }
+    return {};
   }
 
  private:

@@ -85,6 +85,10 @@ Result<void> TarWriter::check_status(std::int64_t status) {
   return {};
 }
 
+void TarWriter::declare_member_count(std::uint64_t member_count) {
+  added_records_ = format_member_count_record(member_count);
+}
+
 Result<void> TarWriter::write_header(const std::string& path, const Inode& inode,
                                      const std::string& link_path) {
   RAMVOL_RETURN_IF_ERROR(skip_to_offset(member_size_));
@@ -112,7 +116,8 @@ Result<void> TarWriter::write_header(const std::string& path, const Inode& inode
   uselocale(previous_locale);
   std::string headers = *std::exchange(headers_, std::nullopt);
   RAMVOL_RETURN_IF_ERROR(check_status(status));
-  return write_output_(to_bytes(add_pax_records(std::move(headers), inode)));
+  return write_output_(
+      to_bytes(add_pax_records(std::move(headers), inode, std::exchange(added_records_, ""))));
 }
 
 // libarchive expects the bytes of a hole too, and drops them.

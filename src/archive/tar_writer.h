@@ -18,6 +18,8 @@ class TarWriter {
   explicit TarWriter(OutputWriter write_output);
   ~TarWriter();
 
+  // Must precede the first member.
+  void declare_member_count(std::uint64_t member_count);
   // Starts a member. With a `link_path` it is a hard link to that earlier one. Otherwise
   // write_data() must follow for each range of pages of a regular file. `inode` is no socket.
   Result<void> write_header(const std::string& path, const Inode& inode,
@@ -35,6 +37,7 @@ class TarWriter {
   OutputWriter write_output_;
   std::optional<Error> output_error_;
   std::optional<std::string> headers_;  // Takes the output while a header is written.
+  std::string added_records_;           // For the next header.
   std::uint64_t member_offset_ = 0;
   std::uint64_t member_size_ = 0;
   std::uint64_t missing_page_count_ = 0;  // Of the current member's data.

@@ -32,6 +32,8 @@ inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
 inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
 // Nodes that forward their clients' requests to the root leader.
 inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
+// Idle groups replace their heartbeats by one between each two nodes.
+inline constexpr std::uint32_t kDormantGroupFeatureLevel = 3;
 // Member::kRetained.
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 // The node cache of sealed data, and the directory of the nodes.

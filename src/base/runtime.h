@@ -152,6 +152,15 @@ class Runtime {
   // Writes queued frames, and copies the payload bytes that a socket does not take.
   virtual void flush() = 0;
 
+  // Lets I/O threads read the payloads within `memory` after flush() has returned. Such a payload
+  // must stay unchanged until a later barrier is passed, and `memory` must outlive the Runtime.
+  virtual void lend_memory(Bytes /*memory*/) {}
+
+  // Call it after flush(), with a `position` that never decreases. Returns the `position` of this
+  // call or of an earlier one, or 0: no payload that was sent before that call is read any more.
+  // That takes the threads only CPU time, but no event reports it, so the caller must call again.
+  virtual std::uint64_t pass_send_barrier(std::uint64_t position) { return position; }
+
   // Returns the bytes that were queued and not yet taken by the socket. A sender of bulk data
   // checks this first; the loop polls again when the queue has shrunk.
   virtual std::size_t get_queued_bytes(ConnectionId connection_id) = 0;

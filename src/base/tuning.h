@@ -85,6 +85,11 @@ struct Tuning {
   Duration tick_interval = 50ms;
   Duration heartbeat_interval = 250ms;
   Duration election_timeout = 1s;  // Each wait is random, from this to 1.5 times this.
+  // A group without an attachment or a ttl becomes dormant after this long without a request or an
+  // entry. By then the sessions and leases of its readers have ended.
+  Duration dormancy_delay = 12s;
+  // A dormant group exchanges heartbeats after 1 to 1.5 times this, which also aligns its clocks.
+  Duration dormancy_refresh_interval = 120s;
 
   // A voter that the quorum does not need gets entries with its heartbeats, while it lacks fewer
   // committed pages than this. It gets them at once if the others take longer than the hedge delay,

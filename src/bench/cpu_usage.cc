@@ -5,7 +5,6 @@
 
 #include <ctime>
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <string>
 
@@ -28,8 +27,8 @@ std::map<pid_t, ProcessUsage> read_processes() {
   std::map<pid_t, ProcessUsage> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const auto pid = static_cast<pid_t>(parse_integer(entry.path().filename()));
-    std::string line;
-    if (pid == 0 || !std::getline(std::ifstream(entry.path() / "stat"), line)) {
+    const std::string line = pid == 0 ? "" : read_stat_file(entry.path());
+    if (line.empty()) {
       continue;
     }
     ProcessUsage& process = processes[pid];

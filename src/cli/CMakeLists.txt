@@ -3,6 +3,7 @@ find_package(nlohmann_json REQUIRED)
 
 ramvol_add_library(cli
   ramvol_anchor
+  ramvol_backup
   ramvol_base
   ramvol_api
   ramvol_block

@@ -212,11 +212,11 @@ Result<void> run_cache_export(CommandContext& context, const ExportArguments& ar
   RAMVOL_RETURN_IF_ERROR(client);
   ClientStack& stack = client->get_stack();
   const auto clone = client->call_root<CacheClone>(
-      &RootClient::clone_cache,
-      CloneCacheOptions{.keys = {arguments.name},
-                        .default_size_bytes = 1 * kMiB,
-                        .ttl = kTemporaryVolumeTtl,
-                        .near_addresses = net::list_interface_addresses()});
+      &RootClient::clone_cache, CloneCacheOptions{.keys = {arguments.name},
+                                                  .default_size_bytes = 1 * kMiB,
+                                                  .ttl = kTemporaryVolumeTtl,
+                                                  .near_addresses = net::list_interface_addresses(),
+                                                  .job_kind = control::JOB_NONE});
   RAMVOL_RETURN_IF_ERROR(clone);
   const auto volume = client->call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = clone->route, .is_writer = true});

@@ -292,7 +292,10 @@ void add_cluster_commands(CommandLine& command_line) {
       .add_flag("--release-names", options.releases_names,
                 "After a recovery: free the names that volumes on silent nodes may have")
       ->excludes(force);
-  command.footer("The new root group rebuilds its records from the nodes. No volume is changed.");
+  command.footer(
+      "The new root group rebuilds its records from the nodes. No volume is changed. Unless most "
+      "nodes answer, it frees sealed volumes from before the recovery only after `ramvol node "
+      "remove --unknown`.");
 }
 
 }  // namespace ramvol

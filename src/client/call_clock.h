@@ -74,10 +74,14 @@ class CallClock {
       }
       time.is_deferred = true;
     }
+    // The time in a queue starts with the second answer, so the first one earns the grace alone.
+    const bool has_progress =
+        queue_time > Duration::zero() || (is_attachment_live && was_queue_moving_ &&
+                                          get_answer_age(now) < client_tuning::kMaxProbeInterval);
     // The wait after the last progress is shorter than the timeout, because a leader still answers
     // for RaftContext::get_quorum_timeout() after it has lost its quorum.
-    return age >= timeout_ && (queue_time == Duration::zero() ||
-                               now - progress_time_ >= timeout_ - client_tuning::kMaxTimeoutGrace);
+    return age >= timeout_ &&
+           (!has_progress || now - progress_time_ >= timeout_ - client_tuning::kMaxTimeoutGrace);
   }
   [[nodiscard]] Duration get_wait_time(Call& call, Duration now) {
     return now - get_start_time(call).start_time;

@@ -156,6 +156,7 @@ void ReadLease::handle_reply(const LeasePoll& poll, const Result<Reply>& reply) 
 bool ReadLease::handle_notice(const LeasePoll& poll, Reply reply) {
   const auto notice = consume_record<LeaseNotice>(reply.trailer);
   if (!notice || notice->has_flag(LeaseNotice::kIsRefused) ||
+      notice->granted_send_time > get_time() ||
       notice->change_count > reply.trailer.size() / sizeof(LeasedChange)) {
     return false;
   }

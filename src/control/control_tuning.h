@@ -50,6 +50,10 @@ struct ControlTuning {
 
   // The root leader counts as busy at this rate of answers. See LoadMeter.
   std::uint32_t busy_answers_per_second = 256;
+  // The sessions with a busy leader take relays in a cluster of at least this many nodes.
+  std::uint32_t min_relayed_node_count = 32;
+  // Each costs the leader one packet for each batch, and itself one for each envelope.
+  std::size_t relay_count = 4;
   // The root aborts a sealed output that its job has not published within this time.
   Duration publication_timeout = 30s;
 
@@ -133,10 +137,30 @@ struct ControlTuning {
   // answer.
   static constexpr Duration kLeaderStatusLifetime = 1500ms;
 
+  // Relays (docs/design/gateway.md)
+
+  static constexpr Duration kRelayBatchInterval = 2ms;
+  // A larger envelope would delay those of the other nodes.
+  static constexpr std::size_t kMaxRelayedEnvelopeBytes = 8192;
+  // The leader's deadlines are late by up to the resolution. The timeout leaves 100 ms for the
+  // round trip, and repeats a creation before create_timeout.
+  static constexpr Duration kRelayAcknowledgementDelay = 100ms;
+  static constexpr Duration kRelayDeadlineResolution = 50ms;
+  static constexpr Duration kRelayTimeout = 250ms;
+  // A node's backoff grows by this with each failed relay, until one works for kStableRelayTime.
+  static constexpr Duration kRelayBackoff = 1s;
+  static constexpr Duration kMaxRelayBackoff = 16s;
+  static constexpr Duration kStableRelayTime = 30s;
+
   // The leader's event loop (journal/design/root-overload.md)
 
-  // A busy leader reads its sessions this often. All changes of one batch share a log entry.
-  static constexpr Duration kBusyInputInterval = 3ms;
+  // A busy leader reads its sessions in batches, whose changes share a log entry. The interval
+  // grows with its rate of answers, and is longest from kFullLoadAnswersPerSecond on.
+  static constexpr Duration kMinBusyInputInterval = 3ms;
+  static constexpr Duration kMaxBusyInputInterval = 10ms;
+  static constexpr std::uint32_t kFullLoadAnswersPerSecond = 3000;
+  // From this size on, placements avoid a busy leader's node, which is under 1% of the cluster.
+  static constexpr std::size_t kMinLargeClusterNodeCount = 128;
   // These bound the commands, reports and log entries that are on their way. The minimum suits a
   // slow link, and the maximum 2,500 requests per second at a round trip of 50 ms.
   static constexpr std::size_t kMinVolumeRequestWindow = 128;

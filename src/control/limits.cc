@@ -59,6 +59,10 @@ Result<void> validate_cache_keys(const std::vector<std::string>& keys) {
           "cache key \"{}\" is the key to publish, so only a later one may end in '*'",
           absl::CHexEscape(keys[index]));
     }
+    if (key == "*") {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "fallback key \"*\" needs a prefix before '*', as in \"deps/*\"");
+    }
     RAMVOL_RETURN_IF_ERROR(
         validate_cache_key(is_key_prefix(key) ? key.substr(0, key.size() - 1) : key));
   }

@@ -16,6 +16,8 @@ inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxVolumeNameLength = 128;
 // An output has this prefix and 16 random hexadecimal digits as its name, until its publication.
 inline constexpr std::string_view kUnpublishedNamePrefix = "unpublished.";
+// With its id in hexadecimal, it names a replaced volume that remains for its readers.
+inline constexpr std::string_view kReplacedNamePrefix = "replaced.";
 inline constexpr std::size_t kMaxDaemonPathLength = 1024;
 inline constexpr int kMaxNearAddressCount = 64;
 inline constexpr std::size_t kMaxNodeCount = 2000;
@@ -27,6 +29,10 @@ inline constexpr Duration kMinTtl = 1s;
 inline constexpr Duration kMaxTtl = 24h * 36500;
 inline constexpr int kMaxCacheKeyCount = 16;  // Of one clone.
 inline constexpr Duration kDefaultCacheTtl = 24h * 7;
+// A job loses the merge lock of a key if it does not renew it for the first of these times, or has
+// held it for the second.
+inline constexpr Duration kMergeLockLease = 3s;
+inline constexpr Duration kMaxMergeLockTime = 2min;
 inline constexpr std::size_t kMaxTenantNameLength = 63;
 inline constexpr std::size_t kMaxTenantCount = 20'000;
 inline constexpr std::string_view kDefaultTenantName = "default";

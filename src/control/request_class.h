@@ -24,6 +24,7 @@ inline RequestClass get_request_class(const control::Request& request) {
     case control::Request::kUpdateVolume:
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
+    case control::Request::kMarkFullVersion:
     case control::Request::kInspectVolumeName:
     case control::Request::kCreateToken:
     case control::Request::kCreateOutput:

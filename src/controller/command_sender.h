@@ -6,14 +6,14 @@
 #include <map>
 #include <vector>
 
-#include "control/encoding.h"
+#include "controller/session_streams.h"
 #include "controller/state/record_store.h"
 
 namespace ramvol {
 
 class CommandSender {
  public:
-  CommandSender(Runtime& runtime, RecordStore& store) : runtime_(runtime), store_(store) {}
+  CommandSender(SessionStreams& streams, RecordStore& store) : streams_(streams), store_(store) {}
 
   void send_command(ConnectionId session_id, control::NodeCommand command) {
     store_.run_after_commit([this, session_id, command = std::move(command)]() mutable {
@@ -21,7 +21,7 @@ class CommandSender {
         deferred_commands_[session_id].push_back(std::move(command));
       } else {
         send_deferred_commands(session_id);
-        send_node_command(runtime_, session_id, std::move(command));
+        streams_.send_command(session_id, std::move(command));
       }
     });
   }
@@ -30,7 +30,7 @@ class CommandSender {
   void send_deferred_commands(ConnectionId session_id) {
     if (const auto entry = deferred_commands_.extract(session_id)) {
       for (control::NodeCommand& command : entry.mapped()) {
-        send_node_command(runtime_, session_id, std::move(command));
+        streams_.send_command(session_id, std::move(command));
       }
     }
   }
@@ -41,7 +41,7 @@ class CommandSender {
   }
 
  private:
-  Runtime& runtime_;
+  SessionStreams& streams_;
   RecordStore& store_;
   std::map<ConnectionId, std::vector<control::NodeCommand>> deferred_commands_;
 };

@@ -37,7 +37,8 @@ bool uses_names(const control::Request& request) {
          request.has_delete_tenant_id() || request.has_find_tenant_name() ||
          request.has_list_tenants_after() || request.has_create_token() ||
          request.has_list_tokens_after() || request.has_rotate_secret() ||
-         request.has_create_output() || request.has_publish_output();
+         request.has_create_output() || request.has_publish_output() ||
+         request.has_acquire_merge_lock() || request.has_mark_full_version();
 }
 
 // A node reports the first leader of a volume to a busy root only with its next heartbeat.
@@ -105,8 +106,8 @@ void Controller::load_next_records() {
     apply_root_configuration(state_, decode_configuration(initial_view_.configuration()));
     state_.raise_feature_level(initial_view_.feature_level());
     parts_.emplace(context_, initial_view_).membership.view_observer = view_observer_;
-    parts_->membership.request_handler =
-        std::bind_front(&Controller::handle_forwarded_request, this);
+    parts_->membership.envelope_handler =
+        std::bind_front(&Controller::handle_session_envelope, this);
     parts_->membership.close_handler = std::bind_front(&Controller::handle_close, this);
     parts_->lease.update_grantors();
     spdlog::info("this node leads the root group in raft_term={}", initial_view_.raft_term());
@@ -127,9 +128,7 @@ Time Controller::poll() {
       context_.runtime.get_time());
   handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
   transfer_volume_leaderships();
-  if (const bool is_busy = context_.is_busy(); std::exchange(was_busy_, is_busy) != is_busy) {
-    context_.runtime.set_control_input_interval(is_busy ? ControlTuning::kBusyInputInterval : 0s);
-  }
+  adapt_to_load();
   if (context_.serves_names()) {
     delete_expired_caches(state_);
   }
@@ -155,6 +154,35 @@ Time Controller::poll() {
   return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
 }
 
+// Each replica here costs as much as the root's part of ten jobs. A small cluster would fill
+// unevenly without this node, and then refuse volumes that it has the space for.
+void Controller::adapt_to_load() {
+  const std::size_t node_count = state_.get_node_counts().connected_count;
+  // A small cluster cannot run enough jobs to need long batches, and a flood would delay all
+  // others.
+  const Duration busy_interval = node_count < context_.tuning.min_relayed_node_count
+                                     ? ControlTuning::kMinBusyInputInterval
+                                     : context_.load.get_input_interval();
+  const Duration interval = context_.is_busy() ? busy_interval : 0s;
+  if (std::exchange(input_interval_, interval) != interval) {
+    context_.runtime.set_control_input_interval(interval);
+  }
+  const Time now = context_.runtime.get_time();
+  if (interval == 0s || now < next_avoidance_time_ ||
+      node_count < ControlTuning::kMinLargeClusterNodeCount) {
+    return;
+  }
+  next_avoidance_time_ = now + context_.tuning.heartbeat_interval;
+  for (Node* node : find_own_nodes()) {
+    node->slow_end_time =
+        std::max(node->slow_end_time, now + 2 * context_.tuning.heartbeat_interval);
+  }
+}
+
+std::vector<Node*> Controller::find_own_nodes() {
+  return state_.find_nodes_by_address(decode_record<Address>(initial_view_.leader_address()));
+}
+
 // An attach to a volume that this node leads would wait behind the handshakes of all new jobs. And
 // the replicas of a leader that cannot read all its input would take CPU time from the root.
 void Controller::transfer_volume_leaderships() {
@@ -166,8 +194,7 @@ void Controller::transfer_volume_leaderships() {
     return;
   }
   next_transfer_time_ = now + kTransferInterval;
-  for (Node* node :
-       state_.find_nodes_by_address(decode_record<Address>(initial_view_.leader_address()))) {
+  for (Node* node : find_own_nodes()) {
     node->backlog_end_time = node->slow_end_time = now + context_.tuning.slow_node_duration;
   }
   for (const VolumeId volume_id : host_.list_volumes()) {
@@ -179,11 +206,13 @@ void Controller::transfer_volume_leaderships() {
 
 void Controller::resign() {
   context_.runtime.set_control_input_interval(0s);
-  control::Response response;
-  response.mutable_interrupted();
+  context_.streams.abandon_relays();
+  control::Envelope envelope;
+  envelope.mutable_response()->mutable_interrupted();
   for (const auto& [origin, principal] : context_.open_requests) {
-    context_.auditor.finish_request(origin, principal.claims, response);
-    send_response(context_.runtime, origin, response);
+    context_.auditor.finish_request(origin, principal.claims, envelope.response());
+    envelope.set_request_id(origin.request_id);
+    context_.streams.send_envelope(origin.connection_id, envelope);
   }
   if (is_loaded()) {
     parts_->membership.end_sessions();
@@ -193,6 +222,17 @@ void Controller::resign() {
 void Controller::respond_as_leader(const RequestOrigin& origin, control::Response response) {
   context_.open_requests.try_emplace(origin);
   context_.respond(origin, std::move(response));
+}
+
+void Controller::handle_session_envelope(ConnectionId connection_id, control::Envelope& envelope) {
+  context_.streams.receive_envelope(
+      connection_id, envelope, [this](ConnectionId session_id, control::Envelope& next_envelope) {
+        if (next_envelope.has_report()) {
+          parts_->membership.handle_report(session_id, next_envelope.report());
+        } else if (next_envelope.caller().caller_id() != 0) {
+          handle_forwarded_request(session_id, next_envelope);
+        }
+      });
 }
 
 void Controller::handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope) {
@@ -276,6 +316,7 @@ void Controller::refuse_attempt(const RequestOrigin& origin) {
 }
 
 void Controller::handle_close(ConnectionId connection_id) {
+  context_.streams.handle_close(connection_id);
   volume_requests_.remove_connection(connection_id);
   listing_requests_.remove_connection(connection_id);
   parts_->membership.handle_close(connection_id);
@@ -347,6 +388,8 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kFindCacheKey:
+    case control::Request::kAcquireMergeLock:
+    case control::Request::kMarkFullVersion:
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);
     case control::Request::kCreateOutput:

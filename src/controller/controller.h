@@ -7,6 +7,7 @@
 #include "controller/access/forwarded_callers.h"
 #include "controller/access/secret_rotator.h"
 #include "controller/access/token_catalog.h"
+#include "controller/catalog/merge_locks.h"
 #include "controller/membership/refresher.h"
 #include "controller/pending_answers.h"
 #include "controller/recovery/name_lease.h"
@@ -35,14 +36,13 @@ class Controller {
   // Authorizes the request when it starts. Changes and listings wait for their admission, so that
   // no burst of them delays a heartbeat.
   void handle_request(RequestOrigin origin, const Principal& principal, control::Request request);
-  // `envelope` has a caller and a request, and comes from a holder of the cluster secret.
-  void handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope);
+  // Takes a report or a forwarded request, which a holder of the cluster secret has sent or
+  // relayed.
+  void handle_session_envelope(ConnectionId connection_id, control::Envelope& envelope);
   void handle_close(ConnectionId connection_id);
 
   // Sends `response` once the leadership is confirmed.
   void respond_as_leader(const RequestOrigin& origin, control::Response response);
-
-  Membership& get_membership() { return parts_->membership; }
 
   // Call after every batch of events. Returns the time of the next call.
   Time poll();
@@ -74,6 +74,9 @@ class Controller {
   };
 
   void load_next_records();
+  void handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope);
+  void adapt_to_load();
+  std::vector<Node*> find_own_nodes();
   void transfer_volume_leaderships();
   [[nodiscard]] std::string describe_name_refusal() const;
   void dispatch_request(RequestQueue::Entry entry);
@@ -134,11 +137,14 @@ class Controller {
                      Duration timeout);
   void publish_cache(const RequestOrigin& origin, TenantId tenant_id,
                      const control::PublishCacheRequest& request, Duration timeout);
+  void acquire_merge_lock(const RequestOrigin& origin, const QualifiedName& key, VolumeId clone_id,
+                          Duration timeout);
 
   ReplicaHost& host_;
   OverloadDetector handshake_overload_;
   Time next_transfer_time_{};
-  bool was_busy_ = false;
+  Time next_avoidance_time_{};
+  Duration input_interval_{};
   LeadershipId leadership_id_;
   control::ClusterView initial_view_;
   ViewObserver view_observer_;
@@ -149,6 +155,7 @@ class Controller {
   ForwardedCallers forwarded_callers_{state_.get_access_table()};
   RequestQueue volume_requests_;
   RequestQueue listing_requests_;
+  MergeLocks merge_locks_{state_};
   PendingAnswers pending_answers_{context_};
   std::optional<Parts> parts_;
 };

@@ -117,7 +117,7 @@ void ControllerContext::send_answer(const RequestOrigin& origin, control::Respon
   }
   *envelope.mutable_response() = std::move(response);
   commands.send_deferred_commands(origin.connection_id);
-  send_envelope(runtime, origin.connection_id, envelope);
+  streams.send_envelope(origin.connection_id, envelope);
 }
 
 control::LeaderStatus ControllerContext::get_leader_status() const {

@@ -61,7 +61,8 @@ struct ControllerContext {
   TimerQueue& timers;
   RecordStore& store;
   ClusterState& state;
-  CommandSender commands{runtime, store};
+  SessionStreams streams{runtime, timers};
+  CommandSender commands{streams, store};
   AttemptFence fence{runtime};
   SpaceReclaimer reclaimer{runtime, state};
   RequestAuditor auditor{runtime, state};

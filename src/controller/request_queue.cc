@@ -38,7 +38,8 @@ bool RequestQueue::has_rate_left(const TenantState& state) {
     return true;
   }
   if (!context_.timers.is_pending(rate_timer_)) {
-    rate_timer_ = context_.timers.schedule(ControlTuning::kTenantBurstTime / 8,
+    // Each wake-up then starts several requests, which share their log entry and their packets.
+    rate_timer_ = context_.timers.schedule(ControlTuning::kTenantBurstTime / 2,
                                            [this] { context_.runtime.request_poll(); });
   }
   return false;
@@ -137,7 +138,7 @@ void RequestQueue::send_notices() {
   envelope.mutable_queue_notice();
   *envelope.mutable_leader_status() = context_.get_leader_status();
   for (const ConnectionId connection_id : connection_ids) {
-    send_envelope(context_.runtime, connection_id, envelope);
+    context_.streams.send_envelope(connection_id, envelope);
   }
 }
 

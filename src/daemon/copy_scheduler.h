@@ -1,6 +1,6 @@
 // Keeps copy passes below foreground traffic, at both of their ends. Each poll serves a bounded
 // amount, after the replicas have run. While clients are active, a CopyWindow limits the requests.
-// A copy that a quorum may be waiting for is served first, and bypasses the window.
+// An urgent copy, which is any but a learner's first pass, is served first and bypasses the window.
 #pragma once
 
 #include <deque>

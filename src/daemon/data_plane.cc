@@ -16,6 +16,9 @@ namespace {
 static_assert(kMaxNodeRecordBytes == kNodeRecordBytes);
 static_assert(kMaxReplicaLabelBytes == sizeof(ReplicaIdentity::label));
 
+// Of the polls while I/O threads may still read freed pages, for which a write may be waiting.
+constexpr Duration kRecycleInterval = 2ms;
+
 std::uint64_t get_log_pool_pages(const Segment& segment) {
   return std::clamp(segment.get_header().segment_bytes / 20, 16 * kMiB, 4 * kGiB) / kPageSize;
 }
@@ -160,6 +163,10 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     return replicas_.list_volumes();
   }
 
+  [[nodiscard]] std::vector<VolumeId> list_active_volumes(Duration duration) const override {
+    return replicas_.list_active_volumes(duration);
+  }
+
   [[nodiscard]] std::optional<ReplicaStatus> get_status(VolumeId volume_id) const override {
     if (const Replica* replica = replicas_.find_replica(volume_id); replica != nullptr) {
       return replica->get_status();
@@ -279,7 +286,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     Callback<void> callback;
   };
 
-  // A page that a queued frame refers to is reused only after the flush.
+  // A page that a queued frame refers to is reused only after the flush and its send barrier.
   Time poll() override {
     const Time now = runtime_.get_time();
     context_.raft.advance_running_clock(now);
@@ -296,6 +303,9 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     if (replicas_.reclaim_pages()) {
       runtime_.request_poll();
     }
+    if (allocator_.has_unrecycled_pages()) {
+      next_time = std::min(next_time, now + kRecycleInterval);
+    }
     context_.counters.election_count = context_.raft.election_count;
     finish_local_calls();
     return next_time;
@@ -304,7 +314,11 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   Leader* activate_leader(VolumeId volume_id) {
     runtime_.request_poll();
     Replica* replica = replicas_.activate_replica(volume_id);
-    return replica != nullptr ? replica->get_raft().get_leader() : nullptr;
+    if (replica == nullptr) {
+      return nullptr;
+    }
+    replica->get_raft().end_dormancy();
+    return replica->get_raft().get_leader();
   }
 
   // Returns nothing, and fails the call in the next poll, if `leadership_id` is not current.
@@ -359,6 +373,7 @@ Result<std::unique_ptr<DataPlane>> DataPlane::open(Runtime& runtime, MutableByte
                                                    DataPlaneOptions options) {
   auto segment = Segment::open(memory, options.incarnation, options.hooks);
   RAMVOL_RETURN_IF_ERROR(segment);
+  runtime.lend_memory(memory.subspan((*segment)->get_first_page() * kPageSize));
   auto data_plane =
       std::make_unique<SegmentDataPlane>(runtime, std::move(*segment), std::move(options));
   RAMVOL_RETURN_IF_ERROR(data_plane->load_access_log());

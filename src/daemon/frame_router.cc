@@ -216,6 +216,9 @@ void FrameRouter::handle_link_frame(Incarnation node, const Frame& frame) {
   Bytes body = frame.body;
   if (frame.type == FrameType::kRaftMessage) {
     const auto message = consume_record<RaftMessage>(body);
+    if (message && message->type == RaftMessageType::kNodeHeartbeat) {
+      return replicas_.handle_node_heartbeat(node);
+    }
     Replica* replica = message ? replicas_.activate_replica(message->volume_id) : nullptr;
     if (replica != nullptr && replica->get_store().identity->replica_id == message->receiver_id) {
       replica->get_raft().handle_message(node, *message, body, frame.payload);

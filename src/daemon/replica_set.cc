@@ -119,6 +119,17 @@ std::vector<VolumeId> ReplicaSet::list_volumes() const {
   return volume_ids;
 }
 
+std::vector<VolumeId> ReplicaSet::list_active_volumes(Duration duration) const {
+  const Duration start_time = context_.raft.get_running_time() - duration;
+  std::vector<VolumeId> volume_ids;
+  for (const Slot& slot : slots_) {
+    if (slot.identity && (slot.is_scheduled || slot.dormancy_start_time > start_time)) {
+      volume_ids.push_back(slot.identity->volume_id);
+    }
+  }
+  return volume_ids;
+}
+
 SegmentUsage ReplicaSet::get_segment_usage() const {
   const Segment& segment = context_.allocator.get_segment();
   std::uint64_t used_pages =
@@ -183,7 +194,7 @@ Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t c
 }
 
 void ReplicaSet::update_replica(VolumeId volume_id, const VolumeParameters& parameters) {
-  Replica* replica = find_replica(volume_id);
+  Replica* replica = activate_replica(volume_id);
   if (replica == nullptr) {
     return;
   }
@@ -213,6 +224,7 @@ void ReplicaSet::delete_replica(VolumeId volume_id) {
   const SlotIndex slot_index = slot_indexes_.extract(volume_id).mapped();
   Slot& slot = slots_[slot_index];
   if (slot.replica) {
+    slot.replica->get_raft().end_dormancy();  // So that the other members notice its absence.
     slot.replica->abort_requests();
   }
   reserved_bytes_ -= get_reservation_bytes(slot.identity->parameters);
@@ -220,6 +232,7 @@ void ReplicaSet::delete_replica(VolumeId volume_id) {
   slot.replica.reset();
   slot.identity.reset();
   slot.deadline = kNever;
+  update_dormancy(slot);
   slot_table_.delete_slot(slot_index);
 }
 
@@ -234,20 +247,66 @@ void ReplicaSet::handle_copy_link_event(Incarnation node) {
   });
 }
 
+// A node whose groups are nearly all dormant sends its heartbeats early if a peer's arrive. So a
+// cell falls into phase, and one wake-up handles many. Other nodes send them with those of their
+// groups.
+void ReplicaSet::handle_node_heartbeat(Incarnation node) {
+  RaftContext& raft = context_.raft;
+  raft.node_heartbeats.record_heartbeat(node, raft.get_running_time());
+  if (is_mostly_dormant_) {
+    raft.node_heartbeats.send_due_heartbeats(raft.get_running_time(),
+                                             raft.tuning.heartbeat_interval);
+  }
+}
+
+void ReplicaSet::exchange_node_heartbeats() {
+  RaftContext& raft = context_.raft;
+  raft.node_heartbeats.send_due_heartbeats(raft.get_running_time(),
+                                           raft.tuning.heartbeat_interval / 2);
+  for (const Incarnation node : raft.node_heartbeats.list_silent_nodes(raft.get_running_time())) {
+    activate_all([&](Replica& replica) { replica.get_raft().end_dormancy_with(node); });
+  }
+}
+
+// A follower's own refresh is due only if its leader's replica has disappeared.
+void ReplicaSet::update_dormancy(Slot& slot) {
+  RaftContext& raft = context_.raft;
+  if (!slot.replica || !slot.replica->get_raft().is_dormant()) {
+    slot.dormancy_start_time = slot.refresh_time = Duration::max();
+  } else if (!slot.is_dormant()) {
+    const Duration interval = raft.tuning.dormancy_refresh_interval;
+    const bool is_leader = slot.replica->get_raft().get_leader() != nullptr;
+    slot.dormancy_start_time = raft.get_running_time();
+    slot.refresh_time = slot.dormancy_start_time + (is_leader ? interval : 2 * interval) +
+                        raft.generate_duration({}, interval / 2);
+  }
+}
+
 // All groups send their heartbeats in the same poll, so each peer gets them in one write.
 void ReplicaSet::tick_replicas(Time now, bool is_heartbeat_due) {
   const Tuning& tuning = context_.raft.tuning;
   if (is_heartbeat_due) {
     scrub_pages(tuning.heartbeat_interval);
+    exchange_node_heartbeats();
   }
+  std::size_t awake_count = 0;
+  const Duration running_time = context_.raft.get_running_time();
   const bool ticks_all = is_heartbeat_due || context_.is_memory_short();
   for (SlotIndex slot_index = 0; const Slot& slot : slots_) {
-    if (slot.replica && (ticks_all || slot.is_scheduled || !slot.is_quiet)) {
+    if (slot.is_dormant() && !slot.is_scheduled) {
+      if (running_time >= slot.refresh_time) {
+        schedule_slot(slot_index);
+        slot.replica->get_raft().end_dormancy();
+      }
+    } else if (slot.replica && (ticks_all || slot.is_scheduled || !slot.is_quiet)) {
       schedule_slot(slot_index);
       slot.replica->tick(is_heartbeat_due);
     }
+    awake_count += slot.replica && !slot.is_dormant() ? 1 : 0;
     ++slot_index;
   }
+  // A few groups are awake for their refreshes.
+  is_mostly_dormant_ = awake_count * 10 < slot_indexes_.size();
   tick_time_ = now + tuning.tick_interval;
 }
 
@@ -255,11 +314,13 @@ void ReplicaSet::scrub_pages(Duration elapsed) {
   std::uint64_t page_budget = context_.raft.tuning.scrub_pages_per_second * elapsed / 1s;
   // A small node is scrubbed less often than the rate would allow: one replica in each step.
   for (std::size_t step = 0; step < slots_.size() && page_budget > 0; ++step) {
-    Replica* replica = slots_[scrub_slot_index_ % slots_.size()].replica.get();
+    const auto slot_index = static_cast<SlotIndex>(scrub_slot_index_ % slots_.size());
+    Replica* replica = slots_[slot_index].replica.get();
     if (replica == nullptr || replica->get_page_guard().scrub_pages(page_budget)) {
       ++scrub_slot_index_;
     }
     if (replica != nullptr) {
+      schedule_slot(slot_index);  // A repair ends its dormancy.
       break;
     }
   }
@@ -309,6 +370,7 @@ void ReplicaSet::process_slot(SlotIndex slot_index) {
   if (slot.replica && slot.replica->process()) {
     schedule_slot(slot_index);
   }
+  update_dormancy(slot);
   slot.is_quiet = slot.replica && slot.replica->is_quiet();
   slot.deadline = slot.replica ? slot.replica->get_raft().get_deadline() : kNever;
   if (slot.deadline != kNever && !std::exchange(slot.has_deadline, true)) {
@@ -329,7 +391,8 @@ Time ReplicaSet::update_deadlines() {
 
 bool ReplicaSet::reclaim_pages() {
   const bool has_deleted_pages = slot_table_.reclaim_pages();
-  context_.allocator.recycle_freed_pages();
+  context_.allocator.recycle_freed_pages(
+      context_.raft.runtime.pass_send_barrier(context_.allocator.get_freed_count()));
   // A blocked replica may have run before the replica that freed the memory it waits for.
   const bool has_freed_memory =
       context_.log_pages < previous_log_pages_ ||

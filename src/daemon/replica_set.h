@@ -26,6 +26,8 @@ class ReplicaSet {
   // Includes corrupt replicas.
   [[nodiscard]] const ReplicaIdentity* find_identity(VolumeId volume_id) const;
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
+  // See ReplicaHost.
+  [[nodiscard]] std::vector<VolumeId> list_active_volumes(Duration duration) const;
   [[nodiscard]] SegmentUsage get_segment_usage() const;
 
   // Commits the segment's open transaction with the new replica. Changes nothing on failure.
@@ -36,6 +38,7 @@ class ReplicaSet {
 
   void handle_peer_event(Incarnation node, LinkEvent event);
   void handle_copy_link_event(Incarnation node);
+  void handle_node_heartbeat(Incarnation node);
 
   // Runs the timers that are due and every scheduled replica. Returns the time of the next timer.
   Time process_replicas(Time now);
@@ -54,6 +57,11 @@ class ReplicaSet {
     bool is_quiet = false;  // Cached here, so that skipping a replica touches none of its memory.
     bool has_deadline = false;  // It is in deadline_slots_.
     Time deadline = kNever;     // Of an additional tick.
+    // In running time. Both are Duration::max() unless the replica is dormant.
+    Duration dormancy_start_time = Duration::max();
+    Duration refresh_time = Duration::max();
+
+    [[nodiscard]] bool is_dormant() const { return refresh_time != Duration::max(); }
   };
 
   void open_slot(SlotIndex slot_index);
@@ -63,6 +71,8 @@ class ReplicaSet {
   void activate_all(const Visitor& visitor);
   bool check_heartbeat_timer(Time now);
   void tick_replicas(Time now, bool is_heartbeat_due);
+  void exchange_node_heartbeats();
+  void update_dormancy(Slot& slot);
   void process_slot(SlotIndex slot_index);
   // Forgets the deadlines that were cancelled, and returns the earliest of the others.
   Time update_deadlines();
@@ -82,6 +92,7 @@ class ReplicaSet {
   std::uint64_t previous_log_pages_ = 0;
 
   Time tick_time_{};
+  bool is_mostly_dormant_ = false;
   HeartbeatTimer heartbeat_timer_;
   std::uint64_t previous_write_count_ = 0;
   Time idle_time_{};

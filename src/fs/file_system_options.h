@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/time.h"
@@ -9,6 +10,8 @@
 #include "fs/index/index_format.h"
 
 namespace ramvol {
+
+class ChangeLog;
 
 // What a writer's calls wait for. Each mode gives up one thing more than the mode before it, and
 // saves those round trips (journal/design/writer-modes.md). The default gives up nothing.
@@ -31,11 +34,14 @@ struct FlatteningBounds {
   std::uint64_t min_dead_bytes = 64 * kMiB;
   // Of a copy that is not required, from the mount. A shorter job would only waste a partial one.
   Duration start_delay = 1s;
+  // Makes no copy, and sets CloneSummary::needs_copy instead of a required one.
+  bool defers_copy = false;
 };
 
 struct CloneSummary {
   bool is_changed = false;
   bool is_complete_copy = false;  // The volume has layers, and needs none of them any more.
+  bool needs_copy = false;
   // Why a required copy is incomplete. All changes are saved, but must not be published.
   std::optional<Error> copy_error;
 };
@@ -76,6 +82,7 @@ struct FileSystemOptions {
   bool is_private = false;
   // The volume can become a version of a cache, so the writer keeps the cost of its layers bounded.
   bool may_publish = false;
+  std::shared_ptr<ChangeLog> change_log;  // Of a cache's clone. May be null.
   FlatteningBounds flattening_bounds;
   std::uint64_t min_indexed_metadata_bytes = kMinIndexedMetadataBytes;
   std::size_t index_node_bytes = kDefaultIndexNodeBytes;

@@ -36,6 +36,7 @@ void VolumeChannel::read_extents(ReadRequest request, Callback<ReadResult> callb
                               if (lifetime.expired()) {
                                 return;
                               }
+                              ++completed_read_count_;
                               if (!result) {
                                 record_error(result.error());
                                 read_backoff_.record_failure(result.error(), get_time());
@@ -64,6 +65,7 @@ void VolumeChannel::read_layer(LayerDepth depth, std::vector<Extent> extents, Re
         if (lifetime.expired()) {
           return;
         }
+        ++completed_read_count_;
         if (!result) {
           layer_backoffs_[layer_index].record_failure(result.error(), get_time());
         }

@@ -46,6 +46,7 @@ class VolumeChannel {
   void record_error(const Error& error) { last_error_ = error; }
 
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
+  [[nodiscard]] std::uint64_t get_completed_read_count() const { return completed_read_count_; }
   [[nodiscard]] ClockedVolumeIo& get_volume() const { return *volume_; }
   [[nodiscard]] const AttachmentInfo& get_info() const { return info_; }
   [[nodiscard]] const std::vector<LayerInfo>& get_layers() const { return layers_; }
@@ -57,6 +58,7 @@ class VolumeChannel {
   std::function<Time()> get_time_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::optional<Error> last_error_;
+  std::uint64_t completed_read_count_ = 0;
   ReadBackoff read_backoff_;
   std::vector<LayerInfo> layers_;  // The parent is the last.
   std::vector<ReadBackoff> layer_backoffs_;

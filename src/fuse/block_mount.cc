@@ -122,12 +122,13 @@ bool BlockMount::keep_superblock(const std::string& directory) {
     return false;
   }
   mount_table_ = std::move(mount_table);
+  mounted_device_ = MountedDevice(device_number_);
   release_if_detached();
   return true;
 }
 
 void BlockMount::release_if_detached() {
-  if (!detached_root_.is_valid() || find_mount_table_line("/proc/self", device_number_)) {
+  if (!detached_root_.is_valid() || mounted_device_.is_in_mount_table()) {
     return;
   }
   detach_observer_();

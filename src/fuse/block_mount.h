@@ -14,6 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/helper_thread.h"
+#include "os/mount_status.h"
 
 namespace ramvol {
 
@@ -53,6 +54,7 @@ class BlockMount {
   FileDescriptor mount_namespace_;
   FileDescriptor detached_root_;
   FileDescriptor mount_table_;
+  MountedDevice mounted_device_;
   std::unique_ptr<HelperThread> thread_;  // Closes the last copy of detached_root_.
 };
 

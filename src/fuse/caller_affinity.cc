@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <filesystem>
 
 #include "fuse/idle_priority.h"
@@ -18,6 +19,8 @@ namespace ramvol {
 namespace {
 
 constexpr int kMinCpuCountForTwoThreads = 4;
+// A reply with SCHED_IDLE that takes longer has waited for the time slice of another thread.
+constexpr Duration kMaxIdleReplyDuration = 1ms;
 
 const cpu_set_t& get_initial_cpus() {
   static const cpu_set_t initial_cpus = [] {
@@ -87,20 +90,34 @@ void CallerAffinity::record_request(const fuse_in_header& header) {
 // A caller that has left the run queue is woken on an idle CPU, so never beside this thread. But a
 // CPU counts as idle while its only thread has SCHED_IDLE. The caller then runs while this thread
 // waits, and so stays in the run queue from then on. A departure shows that a CPU is idle; without
-// one, SCHED_IDLE would make this thread wait for the time slice of another.
-ssize_t CallerAffinity::send_reply(std::uint64_t request_id,
+// one, SCHED_IDLE would make this thread wait for the time slice of another. But the load balancer
+// of an overloaded machine moves callers too, and there the wait can outlast an attachment.
+//
+// A caller also leaves the run queue while this thread sleeps for a round trip, so a deferred reply
+// needs the same policy, and so does the reply after an inspection.
+ssize_t CallerAffinity::send_reply(std::uint64_t request_id, bool is_deferred,
                                    absl::FunctionRef<ssize_t()> write_reply) {
   if (request_id != awaited_request_id_) {
     return write_reply();
   }
   awaited_request_id_ = 0;
   update_polling_mode();
-  if (!std::exchange(has_caller_departed_, false) || !can_restore_thread_priority()) {
+  const bool has_departed = std::exchange(has_caller_departed_, false);
+  const bool was_inspected = std::exchange(was_caller_inspected_, false);
+  const bool would_depart = (is_deferred || was_inspected) && pinned_cpu_ && has_idle_cpus_;
+  if ((!has_departed && !would_depart) ||
+      has_more_runnable_threads_than(CPU_COUNT(&get_initial_cpus())) ||
+      !can_restore_thread_priority()) {
     return write_reply();
   }
   update_affinity();
+  const Time start_time = loop_.get_time();
   const IdlePriority priority;
-  return write_reply();
+  const ssize_t result = write_reply();
+  const int error = errno;
+  has_idle_cpus_ = loop_.get_time() - start_time < kMaxIdleReplyDuration;
+  errno = error;
+  return result;
 }
 
 void CallerAffinity::update_affinity() {

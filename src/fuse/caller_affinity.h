@@ -21,7 +21,11 @@ class CallerAffinity {
   // Call it for each request, before the reply. The request's body must follow `header`.
   void record_request(const fuse_in_header& header);
   // Calls `write_reply` and returns its result. `request_id` is the field `unique` of the reply.
-  ssize_t send_reply(std::uint64_t request_id, absl::FunctionRef<ssize_t()> write_reply);
+  // `is_deferred` is set if the loop has waited for other events since the request.
+  ssize_t send_reply(std::uint64_t request_id, bool is_deferred,
+                     absl::FunctionRef<ssize_t()> write_reply);
+  // Call it after read_system_call(), which waits until the caller has left the run queue.
+  void record_inspection() { was_caller_inspected_ = true; }
   // Call it after the request's handler. A reply from a CPU at which this thread has just arrived
   // would send the caller to another one.
   void update_affinity();
@@ -44,6 +48,9 @@ class CallerAffinity {
   std::optional<int> pinned_cpu_;
   std::uint64_t awaited_request_id_ = 0;  // The last one that blocks its sender, until its reply.
   bool has_caller_departed_ = false;      // The sender of that request has left the pinned CPU.
+  bool has_idle_cpus_ =
+      false;  // A caller has departed, and no reply with SCHED_IDLE was slow since.
+  bool was_caller_inspected_ = false;  // Since the last reply to such a request.
   std::vector<pid_t> companion_ids_;
   pid_t stat_thread_id_ = 0;
   FileDescriptor stat_file_;  // Of stat_thread_id_.

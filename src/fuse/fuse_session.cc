@@ -75,7 +75,6 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
   std::unique_ptr<FuseSession> self(new FuseSession(loop, context, affinity));
   self->kill_handler_ = options.kill_handler;
   self->request_timeout_ = options.request_timeout;
-  self->clears_set_id_bits_ = options.clears_set_id_bits;
   self->request_observer_ = options.request_observer;
   self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
   if (self->session_ != nullptr && options.needs_syncfs) {
@@ -149,7 +148,9 @@ bool FuseSession::handle_request() {
         {header.unique, header.opcode, static_cast<pid_t>(header.pid)});
   }
   if (filter_ == nullptr || !filter_->hold_request(request)) {
+    is_handling_request_ = true;
     handle_held_request(request);
+    is_handling_request_ = false;
   }
   affinity_.update_affinity();
   return true;
@@ -206,8 +207,8 @@ void FuseSession::handle_held_request(MutableBytes request) {
 }
 
 // Fails only if the kernel has already dropped the inode or the mount.
-void FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
-  fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0);
+bool FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
+  return fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0) == 0;
 }
 
 // After a failure the kernel reads the remaining pages itself.
@@ -275,7 +276,7 @@ int FuseSession::invalidate_pages(const Extent& range) const {
   return write(get_descriptor(), &message, sizeof(message)) < 0 ? errno : 0;
 }
 
-// libfuse 3.14 cannot request three capabilities, so these hooks add them to its FUSE_INIT reply.
+// libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.
 // Nor does it know FUSE_TMPFILE, which is a FUSE_CREATE of kUnnamedFileName, or FUSE_SYNCFS.
 ssize_t FuseSession::read_request(int descriptor, void* buffer, std::size_t size, void* session) {
   ssize_t length = read(descriptor, buffer, size);
@@ -304,7 +305,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.is_init_pending_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     self.is_init_pending_ = false;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_INIT_EXT | (self.clears_set_id_bits_ ? FUSE_HANDLE_KILLPRIV_V2 : 0);
+    reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kRequestTimeoutFlag | (self.can_map_direct_files_ ? kDirectIoAllowMmap : 0);
     const auto seconds = static_cast<std::uint16_t>(self.request_timeout_.count());
     std::memcpy(static_cast<char*>(parts[1].iov_base) + kRequestTimeoutOffset, &seconds,
@@ -322,7 +323,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
   if (self.reply_observer_) {
     self.reply_observer_();
   }
-  return self.affinity_.send_reply(request_id, [&]() -> ssize_t {
+  return self.affinity_.send_reply(request_id, !self.is_handling_request_, [&]() -> ssize_t {
     const std::span<const iovec> message(parts, part_count);
     if (self.reply_thread_->take_reply(request_id, message)) {
       return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;

@@ -46,9 +46,6 @@ class FuseSession {
     bool is_read_only = false;
     // Where a BlockMount is possible, syncfs then arrives as `fsyncdir` of the root directory.
     bool needs_syncfs = false;
-    // FUSE_HANDLE_KILLPRIV_V2: the operation `setattr` clears the set-id bits. The kernel then
-    // remembers that a file has no capabilities, instead of asking before each write.
-    bool clears_set_id_bits = false;
     // The kernel aborts the mount when a request is older (Linux 6.15). Zero is no limit.
     std::chrono::seconds request_timeout{};
   };
@@ -88,8 +85,8 @@ class FuseSession {
   Time poll();
 
   // Makes the kernel ask for the attributes of `inode_id` again, and discard those in the
-  // replies to its earlier requests. Does not wait.
-  void invalidate_attributes(fuse_ino_t inode_id);
+  // replies to its earlier requests. Does not wait. Returns whether the kernel has the inode.
+  bool invalidate_attributes(fuse_ino_t inode_id);
 
   // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
   void store_pages(fuse_ino_t inode_id, Bytes contents);
@@ -160,7 +157,7 @@ class FuseSession {
   std::unique_ptr<ReplyThread> reply_thread_;
   std::optional<MountPoint> mount_point_;
   std::chrono::seconds request_timeout_{};
-  bool clears_set_id_bits_ = false;
+  bool is_handling_request_ = false;
   bool is_init_pending_ = false;
   bool can_map_direct_files_ = false;  // With MAP_SHARED, since Linux 6.6.
 };

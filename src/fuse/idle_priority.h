@@ -1,8 +1,15 @@
 // Lets a thread that raise_thread_priority() has raised give way to all others for a moment.
 #pragma once
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+
+#include "base/file_descriptor.h"
 
 namespace ramvol {
 
@@ -13,6 +20,16 @@ inline bool can_restore_thread_priority() {
          getpriority(PRIO_PROCESS, 0) == PRIO_MIN &&
          setpriority(PRIO_PROCESS, 0, PRIO_MIN + 1) == 0 &&
          setpriority(PRIO_PROCESS, 0, PRIO_MIN) == 0;
+}
+
+// Counts those of the whole machine, with the calling thread. Returns true if the count is unknown.
+inline bool has_more_runnable_threads_than(int max_count) {
+  static const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  int count = 0;
+  return pread(file.get(), text.data(), text.size() - 1, 0) <= 0 ||
+         std::sscanf(text.data(), "%*s %*s %*s %d", &count) != 1 ||  // NOLINT(cert-*)
+         count > max_count;
 }
 
 // The calling thread has the policy SCHED_IDLE during the lifetime of this object. It needs

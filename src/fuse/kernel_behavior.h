@@ -29,6 +29,13 @@ constexpr bool retrieves_only_current_pages(KernelVersion version = get_kernel_v
   return version >= KernelVersion{7, 3};
 }
 
+// Returns whether a late reply to a lookup or a listing can create an inode with valid attributes,
+// although the kernel has changed and evicted that inode since the request. Linux 6.13 added
+// `evict_ctr` against this, and 6.12.124 has it too.
+constexpr bool may_cache_evicted_attributes(KernelVersion version = get_kernel_version()) {
+  return version < KernelVersion{6, 12, 124};
+}
+
 // Returns whether a mount of the type fuseblk gets FUSE_SYNCFS.
 constexpr bool sends_syncfs(KernelVersion version = get_kernel_version()) {
   return version >= KernelVersion{6, 18};

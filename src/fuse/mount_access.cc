@@ -97,22 +97,46 @@ Result<void> MountAccess::locate_mount(const std::filesystem::path& directory) {
   RAMVOL_RETURN_IF_ERROR(loop_.watch_descriptor(
       mount_table.get(), [this] { next_check_time_ = loop_.get_time(); }, EPOLLPRI));
   mount_table_ = std::move(mount_table);
+  mounted_device_ = MountedDevice(device_);
   return {};
 }
 
 Time MountAccess::poll() {
-  if (loop_.get_time() < next_check_time_) {
-    return next_check_time_;
+  if (search_thread_) {
+    search_thread_->poll();
   }
-  next_check_time_ = kNever;
-  if (directory_.is_valid() && !find_mount_table_line("/proc/self", device_)) {
-    if (is_used_by_another_process(device_)) {
-      next_check_time_ = loop_.get_time() + kUsageCheckInterval;
-    } else {
-      directory_.reset();
+  if (!is_idle()) {
+    return kNever;
+  }
+  if (next_check_time_ != kNever && loop_.get_time() >= next_check_time_) {
+    next_check_time_ = kNever;
+    if (directory_.is_valid() && !mounted_device_.is_in_mount_table()) {
+      search_for_users();
     }
   }
   return next_check_time_;
+}
+
+// Reading the mappings of a process waits for its mmap lock and for its execve(), and either can be
+// waiting for a reply of this mount. So the thread of the loop must not search.
+void MountAccess::search_for_users() {
+  const auto handle_result = [this](int error) {
+    if (error == 0) {
+      directory_.reset();
+    } else {
+      next_check_time_ = loop_.get_time() + kUsageCheckInterval;
+    }
+  };
+  if (!search_thread_) {
+    FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start_notifier(loop_);
+    if (!thread) {
+      handle_result(thread.error());
+      return;
+    }
+    search_thread_ = std::move(*thread);
+  }
+  search_thread_->submit_task(
+      [device = device_] { return is_used_by_another_process(device) ? EBUSY : 0; }, handle_result);
 }
 
 // A new mount would wait for the lock of the superblock, which syncfs holds until its reply.

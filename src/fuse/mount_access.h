@@ -15,6 +15,7 @@
 #include "base/file_descriptor.h"
 #include "fuse/block_mount.h"
 #include "fuse/helper_thread.h"
+#include "os/mount_status.h"
 
 namespace ramvol {
 
@@ -36,6 +37,8 @@ class MountAccess {
 
   // Returns when to call again.
   Time poll();
+  // Requests must be handled until this returns true; only then may the object be destroyed.
+  [[nodiscard]] bool is_idle() const { return !search_thread_ || search_thread_->is_idle(); }
 
   // Returns what a helper thread needs a copy of, or -1 if the mount cannot be reached any more.
   [[nodiscard]] int get_descriptor() const;
@@ -53,6 +56,7 @@ class MountAccess {
       : loop_(loop), fuse_descriptor_(fuse_descriptor) {}
 
   Result<void> locate_mount(const std::filesystem::path& directory);
+  void search_for_users();
 
   EventLoop& loop_;
   const BlockMount* block_mount_ = nullptr;
@@ -61,7 +65,9 @@ class MountAccess {
   FileDescriptor directory_;  // The clone, or else the parent of the mount point.
   std::string entry_name_;    // Of the mount point. Empty with a clone.
   FileDescriptor mount_table_;
+  MountedDevice mounted_device_;
   Time next_check_time_ = kNever;
+  std::unique_ptr<HelperThread> search_thread_;
 };
 
 }  // namespace ramvol

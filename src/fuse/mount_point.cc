@@ -16,11 +16,18 @@ MountPoint::MountPoint(const std::filesystem::path& directory, std::filesystem::
 bool MountPoint::is_detached() const { return !find_mount_table_line("/proc/self", device_); }
 
 // The link itself leads to the directory beneath the mounts.
-bool MountPoint::is_topmost_mount() const {
+std::filesystem::path MountPoint::resolve_target() const {
   std::error_code error;
-  const std::filesystem::path path =
-      is_target_link_ ? std::filesystem::read_symlink(mount_target_, error) : mount_target_;
-  return !keeps_mounts && !error && read_device(AT_FDCWD, path.c_str()) == device_;
+  return is_target_link_ ? std::filesystem::read_symlink(mount_target_, error) : mount_target_;
+}
+
+bool MountPoint::is_topmost_mount() const {
+  return !keeps_mounts && read_device(AT_FDCWD, resolve_target().c_str()) == device_;
+}
+
+FileDescriptor MountPoint::open_topmost_root() const {
+  return FileDescriptor(is_topmost_mount() ? open(resolve_target().c_str(), O_PATH | O_CLOEXEC)
+                                           : -1);
 }
 
 }  // namespace ramvol

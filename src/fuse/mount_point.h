@@ -7,6 +7,8 @@
 
 #include <filesystem>
 
+#include "base/file_descriptor.h"
+
 namespace ramvol {
 
 class MountPoint {
@@ -20,11 +22,16 @@ class MountPoint {
   [[nodiscard]] bool is_detached() const;
   // Returns whether unmounting `mount_target` would remove this file system, and no other.
   [[nodiscard]] bool is_topmost_mount() const;
+  // Returns a descriptor with O_PATH if so.
+  [[nodiscard]] FileDescriptor open_topmost_root() const;
 
   // Makes is_topmost_mount() false for all mounts of this process, so they stay when they end.
   static void keep_all_mounted() { keeps_mounts = true; }
 
  private:
+  // Returns an empty path after a failure.
+  [[nodiscard]] std::filesystem::path resolve_target() const;
+
   static inline bool keeps_mounts = false;
 
   dev_t device_;

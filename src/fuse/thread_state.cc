@@ -62,6 +62,7 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running) {
   for (std::uint64_t& argument : call.arguments) {
     text >> argument;
   }
+  text >> call.stack_pointer;
   return text ? std::optional(call) : std::nullopt;
 }
 

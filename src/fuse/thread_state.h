@@ -1,5 +1,10 @@
 // What /proc shows of a caller's thread while it waits for the mount. No FUSE request names its
 // system call. These functions may run on a HelperThread.
+//
+// They wait for a lock that execve() holds while it closes files and releases mappings. So the
+// thread of the loop may call them only for the sender of an unanswered request that is neither
+// FUSE_FLUSH nor a release or write-back. It must never read a caller's memory or mappings, because
+// the holder of the mmap lock can be waiting for any reply.
 #pragma once
 
 #include <sys/types.h>
@@ -12,8 +17,11 @@
 namespace ramvol {
 
 struct SystemCall {
+  bool operator==(const SystemCall&) const = default;
+
   long number = -1;
   std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
 };
 
 // Returns nothing without the permission to trace the thread. The registers do not prove what the

@@ -13,20 +13,22 @@ namespace ramvol {
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
                             Callback<VolumeRoute> callback) {
   const std::uint64_t size_bytes = creation.parameters.size_bytes;
-  root_client.clone_cache(
-      {.keys = request_.keys,
-       .size_bytes = request_.has_explicit_size ? size_bytes : 0,
-       .default_size_bytes = size_bytes,
-       .ttl = creation.parameters.ttl,
-       .near_node = creation.near_node,
-       .near_addresses = creation.near_addresses},
-      [result = result_, callback = std::move(callback)](const Result<CacheClone>& clone) {
-        callback(clone.map([&](const CacheClone& value) {
-          std::ranges::for_each(value.warnings, print_warning);
-          result->restored_key = value.restored_key;
-          return value.route;
-        }));
-      });
+  clone_options_ = {
+      .keys = request_.keys,
+      .size_bytes = request_.has_explicit_size ? size_bytes : 0,
+      .default_size_bytes = size_bytes,
+      .ttl = creation.parameters.ttl,
+      .near_node = creation.near_node,
+      .near_addresses = creation.near_addresses,
+      .job_kind = request_.may_write_key ? control::JOB_PUBLISHING : control::JOB_NO_SAVE};
+  root_client.clone_cache(clone_options_, [result = result_, callback = std::move(callback)](
+                                              const Result<CacheClone>& clone) {
+    callback(clone.map([&](const CacheClone& value) {
+      std::ranges::for_each(value.warnings, print_warning);
+      result->restored_key = value.restored_key;
+      return value.route;
+    }));
+  });
 }
 
 bool JobCache::skip_restored_version(const Error& mount_error) {
@@ -52,22 +54,40 @@ bool JobCache::may_run_without_clone(const Error& error) const {
           error.code == ErrorCode::kLost || error.code == ErrorCode::kNoSpace);
 }
 
-void JobCache::delete_full_version(ClientStack& stack, VolumeId clone_id) {
-  if (!request_.may_write_key || result_->restored_key != result_->key) {
+std::shared_ptr<ChangeLog> JobCache::create_change_log() {
+  return change_log_ = std::make_shared<ChangeLog>(request_.merges_changes);
+}
+
+// A clone is private only after the finalization.
+void JobCache::report_full_version(ClientStack& stack, const VolumeRoute& clone) {
+  if (!change_log_ || !change_log_->has_lacked_space() || !result_->restored_key ||
+      !clone.parameters.is_private() || clone.layers.empty()) {
     return;
   }
-  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
-    stack.get_root_client().delete_restored_version(result_->key, clone_id, callback);
-  });
-  if (result) {
-    warn_of_publication(fmt::format(
-        "key={} is deleted, because this job has filled its clone; the next job starts empty. Give "
-        "it a larger size=, or give its tool a lower limit",
-        result_->key));
+  control::MarkFullVersionRequest mark;
+  mark.set_first_key(result_->key);
+  mark.set_restored_key(*result_->restored_key);
+  mark.set_version_id(get_value(clone.layers.back().volume_id));
+  mark.set_size_bytes(clone.parameters.size_bytes);
+  mark.set_job_kind(clone_options_.job_kind);
+  const Result<void> result = stack.wait_for_result<void>(
+      [&](const auto& callback) { stack.get_root_client().mark_full_version(mark, callback); });
+  warn_of_publication(fmt::format(
+      "the version of key={} has left this job no space{}. Give the cache a larger size=, or give "
+      "its tool a lower limit",
+      *result_->restored_key, result ? ", so later jobs that would restore it start empty" : ""));
+}
+
+void JobCache::hold_sealed_clone(ClientStack& stack, RenewalThread& renewal_thread,
+                                 const VolumeRoute& clone) {
+  if (request_.merges_changes) {
+    clone_reader_ = stack.wait_for_attachment({.route = clone}, [] { return false; });
+    clone_reader_.map([&](const auto& reader) { renewal_thread.add_attachment(*reader); });
   }
 }
 
-void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
+void JobCache::publish_clone(ClientStack& stack, RenewalThread& renewal_thread, VolumeId clone_id,
+                             CacheMergeOptions merge_options) {
   if (has_skipped_intact_version_) {
     warn_of_publication(
         fmt::format("key={0} keeps its version: this job started without it, but it is not "
@@ -75,21 +95,37 @@ void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
                     result_->key));
     return delete_private_volume(stack, clone_id);
   }
-  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
-    stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
-  });
+  Result<void> result;
+  if (request_.merges_changes) {
+    merge_options.key = result_->key;
+    merge_options.key_ttl = request_.key_ttl;
+    merge_options.clone_options = clone_options_;
+    result = std::exchange(clone_reader_, nullptr)
+                 .and_then([&](const std::shared_ptr<VolumeIo>& reader) {
+                   return publish_with_merge(stack, renewal_thread,
+                                             {clone_id, reader, *change_log_}, merge_options);
+                 })
+                 .map([&](bool is_merged) { result_->is_merged = is_merged; });
+  } else {
+    result = stack.wait_for_result<void>([&](const auto& callback) {
+      stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
+    });
+  }
   result_->is_published = result.has_value();
+  bool is_clone_unused = result_->is_merged.value_or(false);
   if (!result) {
     const ErrorCode code = result.error().code;
-    const bool is_refused = code == ErrorCode::kAlreadyExists;
+    const bool is_refused = code == ErrorCode::kAlreadyExists ||
+                            (request_.merges_changes && code != ErrorCode::kUnknownOutcome);
     warn_of_publication(fmt::format("key={} {} version: {}", result_->key,
                                     is_refused ? "keeps its" : "may still have its previous",
-                                    format_error(result.error())));
-    // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl
-    // ends.
-    if (is_refused || code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied) {
-      delete_private_volume(stack, clone_id);
-    }
+                                    format_error(name_key_in_error(result.error()))));
+    is_clone_unused = (is_refused && code != ErrorCode::kNoQuorum) ||
+                      code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied;
+  }
+  // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl ends.
+  if (is_clone_unused) {
+    delete_private_volume(stack, clone_id);
   }
 }
 

@@ -7,9 +7,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
-#include <iterator>
-
 #include "os/process_stat.h"
 
 namespace ramvol {
@@ -40,8 +37,7 @@ bool is_ancestor_process(pid_t ancestor_id, pid_t thread_id) {
     if (id == ancestor_id) {
       return true;
     }
-    std::ifstream file(fmt::format("/proc/{}/stat", id));
-    const std::string text(std::istreambuf_iterator<char>(file), {});
+    const std::string text = read_stat_file(fmt::format("/proc/{}", id));
     id = parse_stat_field(text, StatField::kParentId).value_or(0);
   }
   return false;

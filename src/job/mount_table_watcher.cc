@@ -14,6 +14,7 @@
 #include "base/thread_priority.h"
 #include "fuse/thread_state.h"
 #include "job/job_identity.h"
+#include "os/mount_status.h"
 
 namespace ramvol {
 namespace {
@@ -148,10 +149,15 @@ void MountTableWatcher::watch_mount_table() {
   std::array<pollfd, 3> descriptors{{{stop_receiver_.get(), POLLIN},
                                      {mount_table_.get(), POLLPRI},
                                      {rename_watcher_.get_descriptor(), POLLIN}}};
+  const std::vector<MountLocation> locations(mounts_.begin(), mounts_.end());
+  const auto may_have_changed = [&] {
+    return has_inner_mount() ||
+           !std::ranges::all_of(locations, &MountLocation::is_certainly_unchanged);
+  };
   check_mount_table(MountTable());
   while (descriptors[0].revents == 0) {
     poll(descriptors.data(), descriptors.size(), table_result_ ? kRenameCheckIntervalMs : -1);
-    if (descriptors[1].revents != 0 ||
+    if ((descriptors[1].revents != 0 && may_have_changed()) ||
         std::ranges::any_of(directories_, &MountDirectory::has_moved) ||
         std::ranges::any_of(links_, &SymbolicLink::is_replaced)) {
       check_mount_table(MountTable());

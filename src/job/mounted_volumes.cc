@@ -1,10 +1,13 @@
 #include "job/mounted_volumes.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
 #include "base/units.h"
+#include "control/limits.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
 #include "job/local_volume.h"
@@ -84,7 +87,9 @@ std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
   }
   const auto result = std::make_shared<std::optional<Result<T>>>();
   start([result](Result<T> value) { *result = std::move(value); });
+  const Stopwatch stopwatch;
   serve_until([&] { return result->has_value() || is_cancelled(); });
+  pending_statistics_.add_wait(stopwatch.get_elapsed_time());
   if (*result && !**result) {
     stack_->add_connection_warning((*result)->error());
   }
@@ -124,8 +129,9 @@ Result<void> MountedVolumes::wait_for_directories(const std::vector<MountRequest
   return {};
 }
 
-// A volume can be deleted between its lookup and the attachment, and is then created again. The
-// root frees its name a moment after its replicas refuse, so that is retried also without --wait.
+// A volume can be deleted or replaced between its lookup and the attachment, and is then created or
+// looked up again. The root frees its name a moment after its replicas refuse, so that is retried
+// also without --wait.
 Result<void> MountedVolumes::attach_volume(Volume& volume,
                                            const std::function<bool()>& is_cancelled) {
   constexpr int kMinCreationCount = 3;
@@ -145,6 +151,7 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     }
     return cancellation_time && get_loop().get_time() >= *cancellation_time;
   };
+  const bool may_abandon_attach = volume.cache && !request.cache->is_required;  // It has a ttl.
   for (int attempt_count = 1;; ++attempt_count) {
     const Time lookup_start_time = get_loop().get_time();
     const Duration busy_timeout = get_time_left();
@@ -153,14 +160,28 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     if (!route) {
       return {};
     }
+    const Stopwatch attach_stopwatch;
     const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
       AttachRequest attach_request =
           make_attach_request(found_route, !request.is_read_only, busy_timeout,
                               get_loop().get_time() - lookup_start_time);
       attach_request.leases_reads = request.is_read_only && request.options.has_read_lease;
+      if (may_abandon_attach) {
+        return wait_for_root<std::shared_ptr<VolumeIo>>(
+                   [&](const auto& callback) {
+                     stack_->get_data_client().attach(attach_request, callback);
+                   },
+                   is_cancelled)
+            .value_or(nullptr);
+      }
       return stack_->wait_for_attachment(
           attach_request, found_route.is_created ? is_creation_cancelled : is_cancelled);
     });
+    // With a busy_timeout the attach may have waited for another writer instead of the cluster.
+    if (!may_abandon_attach &&
+        (busy_timeout == 0s || request.is_read_only || (*route && (*route)->is_created))) {
+      pending_statistics_.add_wait(attach_stopwatch.get_elapsed_time());
+    }
     if (attachment) {
       volume.route = **route;
       volume.attachment = *attachment;
@@ -169,13 +190,16 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
       return {};
     }
     const bool is_missing = attachment.error().code == ErrorCode::kNotFound;
-    // A second volume of an output could replace a later one than the first.
-    const bool can_create = *route && is_missing && request.creation && !request.output;
+    // The ttl of a new output can end before an overloaded root's answer arrives. But with
+    // `replace`, a second volume could replace a later one than the first.
+    const bool can_create = *route && is_missing && request.creation &&
+                            !(request.output && request.output->replaces_existing);
     const bool may_be_published = is_missing && request.is_read_only && !stack_->has_volume_token();
     const bool should_retry =
-        get_time_left() > 0s ? can_create || may_be_published ||
-                                   (attachment.error().code == ErrorCode::kBusy && !request.output)
-                             : can_create && attempt_count < kMinCreationCount;
+        get_time_left() > 0s
+            ? can_create || may_be_published ||
+                  (attachment.error().code == ErrorCode::kBusy && !request.output)
+            : (can_create || (*route && may_be_published)) && attempt_count < kMinCreationCount;
     if (!should_retry) {
       return tl::unexpected(attachment.error());
     }
@@ -209,12 +233,21 @@ Result<void> MountedVolumes::add_volume(Volume volume, const std::function<bool(
   Result<void> result = volume.describe_result(attach_volume(volume, is_cancelled));
   if (volume.attachment != nullptr) {
     renewal_thread_->add_attachment(*volume.attachment);
-    volumes_.push_back(std::move(volume));
+    append_volume(std::move(volume));
   }
   return result;
 }
 
+void MountedVolumes::append_volume(Volume volume) {
+  volume.statistics = std::exchange(pending_statistics_, {});
+  volume.statistics.mount_time += step_stopwatch_.restart_timing();
+  volumes_.push_back(std::move(volume));
+}
+
 Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_fault) {
+  const absl::Cleanup add_time = [&] {
+    volume.statistics.mount_time += step_stopwatch_.restart_timing();
+  };
   MountRequest& request = volume.request;
   if (request.outer_directory.empty()) {
     return prepare_directory(volume, is_volume_at_fault);
@@ -237,6 +270,11 @@ Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_a
   RAMVOL_RETURN_IF_ERROR(directory_guard_.check_directory(request.options.directory));
   RAMVOL_RETURN_IF_ERROR(request.open_directory());
   request.options.is_private = request.is_private() && volume.route.parameters.is_private();
+  if (volume.cache) {
+    request.options.change_log = volume.cache->create_change_log();
+    request.options.check_load_stall =
+        std::bind_front(&MountedVolumes::check_cache_stall, this, *request.cache);
+  }
   const auto error_handler = [cache = volume.cache, output = volume.output](const Error& error) {
     report_error(cache    ? cache->name_key_in_error(error)
                  : output ? output->name_output_in_error(error)
@@ -285,8 +323,8 @@ Result<void> MountedVolumes::mount_attached_volumes() {
   return {};
 }
 
-// The root's answer is not awaited beyond the timeout. A clone that it creates later ends by its
-// ttl.
+// Neither the root's answer nor the attach is awaited beyond the timeout. A clone that the root
+// creates later ends by its ttl.
 Result<void> MountedVolumes::add_clone(const MountRequest& request, const JobCache& cache,
                                        const std::function<bool()>& is_cancelled) {
   if (request.cache->is_required) {
@@ -307,6 +345,18 @@ Result<void> MountedVolumes::add_clone(const MountRequest& request, const JobCac
   return result;
 }
 
+// A large version without an index takes longer to load, and gets that time while its reads
+// succeed.
+Result<void> MountedVolumes::check_cache_stall(const CacheRequest& request, Duration stall_time) {
+  if (request.is_required || stall_time < request.timeout) {
+    return {};
+  }
+  has_cache_timed_out_ = true;
+  return make_error(ErrorCode::kNoQuorum,
+                    "no read of the version's metadata has completed within {}",
+                    format_duration(request.timeout));
+}
+
 void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
   const std::string& key = request.cache->keys.front();
   JobCache cache(*request.cache);
@@ -317,11 +367,11 @@ void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
   const VolumeRoute route{
       .name = "cache.local",
       .parameters = {.size_bytes = request.creation->size_bytes, .privacy = Privacy::kPrivate}};
-  volumes_.push_back({.request = std::move(request),
-                      .route = route,
-                      .attachment = std::make_shared<LocalVolume>(get_loop(), route),
-                      .cache = cache,
-                      .is_local = true});
+  append_volume({.request = std::move(request),
+                 .route = route,
+                 .attachment = std::make_shared<LocalVolume>(get_loop(), route),
+                 .cache = cache,
+                 .is_local = true});
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -332,13 +382,27 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
     Result<void> result = add_clone(request, cache, is_cancelled);
     bool is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
     const bool is_attached = volumes_.size() > volume_count;
+    if (is_attached && request.cache->merges_changes &&
+        !volumes_.back().route.parameters.is_private()) {
+      return make_feature_level_error("the option merge", kPrivateVolumeFeatureLevel);
+    }
     if (is_attached) {
       result = mount_directory(volumes_.back(), is_volume_at_fault);
+    }
+    if (is_attached && !result && has_cache_timed_out_ && !request.cache->is_required) {
+      std::ignore = volumes_.back().mount->discard();
+      dynamic_cast<ClockedVolumeIo&>(*volumes_.back().attachment)
+          .release_with_action(ReleaseAction::kRetire, [](const Result<void>& /*result*/) {});
+      pending_statistics_ = volumes_.back().get_statistics();
+      volumes_.pop_back();
+      add_local_cache(request, result.error());
+      return {};
     }
     if (is_volume_at_fault && cache.skip_restored_version(result.error())) {
       if (is_attached) {
         std::ignore = volumes_.back().mount->discard();
         std::ignore = release_volume(volumes_.back());
+        pending_statistics_ = volumes_.back().get_statistics();
         volumes_.pop_back();
       }
     } else if (!result && !is_attached && cache.may_run_without_clone(result.error())) {
@@ -390,36 +454,26 @@ void MountedVolumes::serve_until(const std::function<bool()>& condition) {
   }
 }
 
-std::vector<JobVolume> MountedVolumes::list_volumes() const {
-  std::vector<JobVolume> volumes;
-  volumes.reserve(volumes_.size());
-  for (const Volume& volume : volumes_) {
-    if (!volume.request.is_private()) {
-      volumes.push_back(
-          {volume.route, volume.request.options.directory, volume.request.is_read_only});
-    }
-  }
-  return volumes;
+MountStatistics MountedVolumes::Volume::get_statistics() const {
+  MountStatistics total = statistics;
+  total.add_traffic(*attachment);
+  return total;
 }
 
-std::vector<CacheResult> MountedVolumes::list_caches() const {
-  std::vector<CacheResult> caches;
+std::vector<MountReport> MountedVolumes::list_reports() const {
+  std::vector<MountReport> reports;
+  reports.reserve(volumes_.size());
   for (const Volume& volume : volumes_) {
-    if (volume.cache) {
-      caches.push_back(volume.cache->get_result());
-    }
+    reports.push_back(
+        {.directory = volume.request.options.directory,
+         .route = volume.route,
+         .is_read_only = volume.request.is_read_only,
+         .cache = volume.cache ? std::optional(volume.cache->get_result()) : std::nullopt,
+         .output = volume.output ? std::optional(volume.output->get_result()) : std::nullopt,
+         .statistics = volume.get_statistics(),
+         .job_time = final_job_time_.value_or(job_stopwatch_.get_elapsed_time())});
   }
-  return caches;
-}
-
-std::vector<OutputResult> MountedVolumes::list_named_outputs() const {
-  std::vector<OutputResult> outputs;
-  for (const Volume& volume : volumes_) {
-    if (volume.output) {
-      outputs.push_back(volume.output->get_result());
-    }
-  }
-  return outputs;
+  return reports;
 }
 
 const MountRequest* MountedVolumes::find_unmounted_request() const {

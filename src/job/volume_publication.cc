@@ -93,9 +93,13 @@ Result<void> publish_cache_version(ClientStack& stack, const std::string& key, D
   });
   RAMVOL_RETURN_IF_ERROR(clone);
   RAMVOL_RETURN_IF_ERROR(write_and_seal(stack, clone->route, write_contents));
-  return stack.wait_for_result<void>([&](const auto& callback) {
+  Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(key, clone->route.volume_id, key_ttl, callback);
   });
+  if (!result && result.error().code == ErrorCode::kPermissionDenied) {
+    delete_private_volume(stack, clone->route.volume_id);
+  }
+  return result;
 }
 
 }  // namespace ramvol

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/terminal_text.h"
 #include "job/mounted_volumes.h"
 
 namespace ramvol {
@@ -46,6 +47,7 @@ void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void
       volume.cache->warn_of_publication(fmt::format("key={} is not published, because {}",
                                                     volume.cache->get_result().key, cause));
       volume.cancel_seal();
+      volume.has_failed_job = true;
     } else if (volume.output && !is_committing_) {
       result = make_error(code, "output={} is not published, because {}",
                           volume.output->get_result().name, cause);
@@ -55,7 +57,10 @@ void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void
     }
   }
   if (completion == nullptr || !result) {
-    std::ranges::for_each(volumes_, &Volume::cancel_seal);
+    for (Volume& volume : volumes_) {
+      volume.cancel_seal();
+      volume.has_failed_job = true;
+    }
   }
 }
 
@@ -70,6 +75,7 @@ Result<void> MountedVolumes::stop_mount(Volume& volume) {
     if (!volume.cache) {
       return;
     }
+    volume.needs_copy = summary.needs_copy;
     if (summary.copy_error) {
       volume.cache->warn_of_publication(
           fmt::format("key={} keeps its version, because its layers could not be copied: {}",
@@ -97,6 +103,14 @@ Result<void> MountedVolumes::release_volume(Volume& volume) {
     dynamic_cast<ClockedVolumeIo&>(*volume.attachment).release_with_action(action, callback);
   }));
   volume.is_sealed = volume.request.seals_volume();
+  if (volume.is_sealed && volume.cache) {
+    VolumeRoute route = volume.route;
+    if (action == ReleaseAction::kSealWithoutLayers) {
+      route.layers.clear();
+      route.parameters.layer_count = 0;
+    }
+    volume.cache->hold_sealed_clone(*stack_, *renewal_thread_, route);
+  }
   if (action == ReleaseAction::kRetire) {
     std::ignore = stack_->wait_for_result<void>([&](const auto& callback) {
       stack_->get_root_client().delete_volume_by_id(volume.route.volume_id, callback);
@@ -108,10 +122,8 @@ Result<void> MountedVolumes::release_volume(Volume& volume) {
 Result<void> MountedVolumes::publish_volume(Volume& volume) {
   const VolumeId volume_id = volume.route.volume_id;
   if (!volume.is_sealed) {
-    // A clone is private only after the finalization.
-    if (volume.cache && volume.route.parameters.is_private() && volume.mount &&
-        volume.mount->get_activity().last_refusal_time != Time()) {
-      volume.cache->delete_full_version(*stack_, volume_id);
+    if (volume.cache && volume.has_failed_job) {
+      volume.cache->report_full_version(*stack_, volume.route);
     }
     return {};
   }
@@ -120,7 +132,11 @@ Result<void> MountedVolumes::publish_volume(Volume& volume) {
   } else if (!volume.request.seals_volume()) {  // A review after the seal has cancelled it.
     delete_private_volume(*stack_, volume_id);
   } else if (volume.cache) {
-    volume.cache->publish_clone(*stack_, volume_id);
+    volume.cache->publish_clone(*stack_, *renewal_thread_, volume_id,
+                                {.root_uid = volume.request.options.root_uid,
+                                 .root_gid = volume.request.options.root_gid,
+                                 .needs_copy = volume.needs_copy,
+                                 .is_cancelled = [this] { return has_cancellation_; }});
   } else {
     is_committing_ = true;
     return volume.output->publish_volume(*stack_, volume_id);
@@ -131,6 +147,11 @@ Result<void> MountedVolumes::publish_volume(Volume& volume) {
 // Each step can take seconds, during which the job can be cancelled, so a review precedes each.
 Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   Result<void> result;
+  const auto record_step = [&](Volume& volume, const Result<void>& step_result) {
+    result = combine_results(result, volume.describe_result(step_result));
+    volume.statistics.publish_time += step_stopwatch_.restart_timing();
+  };
+  step_stopwatch_.restart_timing();
   std::vector<Volume*> inner_to_outer;
   std::ranges::transform(volumes_, std::back_inserter(inner_to_outer),
                          [](Volume& volume) { return &volume; });
@@ -139,7 +160,7 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   });
   for (Volume* volume : inner_to_outer) {
     review_outputs(completion, result);
-    result = combine_results(result, volume->describe_result(stop_mount(*volume)));
+    record_step(*volume, stop_mount(*volume));
   }
   // A private volume can still be deleted after its seal. So if one cannot be sealed, no volume of
   // --seal is, and if one of those cannot, nothing is published.
@@ -148,14 +169,27 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
       if (volume.request.is_private() == is_private) {
         review_outputs(completion, result);
         is_committing_ |= !is_private && volume.request.seals_volume();
-        result = combine_results(result, volume.describe_result(release_volume(volume)));
+        record_step(volume, release_volume(volume));
       }
     }
   }
-  // The outputs are first, so no cache is published by a job that fails here.
-  for (Volume& volume : volumes_) {
-    review_outputs(completion, result);
-    result = combine_results(result, volume.describe_result(publish_volume(volume)));
+  // The outputs are first, so no cache is published by a job that fails here. A merge is last,
+  // because it can wait for longer than the ttl of the other clones. Its time is no stall.
+  for (const bool merges : {false, true}) {
+    for (Volume& volume : volumes_) {
+      if ((volume.cache && volume.request.cache->merges_changes) == merges) {
+        review_outputs(completion, result);
+        const Stopwatch root_stopwatch;
+        record_step(volume, publish_volume(volume));
+        volume.statistics.add_wait(merges ? 0s : root_stopwatch.get_elapsed_time());
+      }
+    }
+  }
+  final_job_time_ = job_stopwatch_.get_elapsed_time();
+  for (const MountReport& report : list_reports()) {
+    if (const std::optional<std::string> warning = describe_stall(report)) {
+      print_warning(*warning);
+    }
   }
   return result;
 }

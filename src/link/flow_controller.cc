@@ -54,9 +54,9 @@ void FlowController::activate_remote_peers() {
   }
 }
 
-void FlowController::send_ping(ConnectionId connection_id) {
+void FlowController::send_flags(ConnectionId connection_id, std::uint16_t flags) {
   if (Peer* peer = find_peer(connection_id); peer != nullptr) {
-    peer->due_flags |= FlowStatus::kIsPing;
+    peer->due_flags |= flags;
     activate_peer(*peer);
     runtime_.request_poll();
   }

@@ -25,6 +25,7 @@ class FlowController {
  public:
   FlowController(Runtime& runtime, const FlowTuning& tuning) : runtime_(runtime), tuning_(tuning) {}
 
+  [[nodiscard]] const FlowTuning& get_tuning() const { return tuning_; }
   void skip_fast_start() { limit_.skip_fast_start(); }
 
   // `tenant_id` is that of a client. A connection between nodes has the default one.
@@ -47,7 +48,9 @@ class FlowController {
   std::optional<Frame> receive_frame(ConnectionId connection_id, const Frame& frame);
   // While paused, the other end gets no further credit.
   void set_paused(ConnectionId connection_id, bool is_paused);
-  void send_ping(ConnectionId connection_id);
+  void send_ping(ConnectionId connection_id) { send_flags(connection_id, FlowStatus::kIsPing); }
+  // Sends a status with these flags in the next poll.
+  void send_flags(ConnectionId connection_id, std::uint16_t flags);
   // Call it after the owners of payloads have run. Returns the time of the next call.
   Time poll(Time now);
 

@@ -6,6 +6,13 @@
 #include "base/tuning.h"
 
 namespace ramvol {
+namespace {
+
+// How long an attempt waits for a daemon whose kernel has accepted it: 8 s. If a slow CPU needs
+// longer for all handshakes than each may take, none ever completes.
+constexpr int kMaxAcceptScans = 4 * link_tuning::kMaxSilentScans;
+
+}  // namespace
 
 LinkTable::~LinkTable() {
   for (const auto& [node, link] : links_) {
@@ -89,6 +96,13 @@ bool LinkTable::is_ordered(Incarnation node) const {
 ConnectionId LinkTable::find_connection(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open ? link->connection_id : kNoConnection;
+}
+
+ConnectionId LinkTable::keep_connection(Incarnation node) {
+  if (Link* link = find_link(node)) {
+    link->idle_scan_count = 0;
+  }
+  return find_connection(node);
 }
 
 bool LinkTable::is_transferring(Incarnation node) const {
@@ -217,6 +231,11 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     adopt_connection(connection_id, link.node);  // The node has found a path that works.
   }
   const std::optional<Frame> whole_frame = flow_.receive_frame(connection_id, frame);
+  if (Bytes body = frame.body; frame.type == FrameType::kFlowStatus &&
+                               (consume_record<FlowStatus>(body).value_or(FlowStatus{}).flags &
+                                FlowStatus::kHasLossyPeer) != 0) {
+    loss_warning_time_ = runtime_.get_time();
+  }
   // After a cut in one direction, the node's statuses still arrive, but without a pong.
   if (link.connection_id == connection_id &&
       (frame.type != FrameType::kFlowStatus || !flow_.is_stalled(connection_id))) {
@@ -273,6 +292,13 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
   }
 }
 
+// Returns whether the node's kernel has taken the connection and all its bytes, but the daemon has
+// yet to answer. The path then works, and another attempt would only queue behind this one.
+bool LinkTable::is_awaiting_accept(const Link& link) const {
+  return !link.is_open && !link.path.proxy_address && !runtime_.is_connecting(link.connection_id) &&
+         !runtime_.is_retransmitting(link.connection_id);
+}
+
 // Returns whether the link has awaited a frame for too long, without moving any part of one.
 bool LinkTable::check_silence(Link& link) {
   link.transfer_scan_count = std::max(link.transfer_scan_count - 1, 0);
@@ -296,7 +322,11 @@ bool LinkTable::check_silence(Link& link) {
   }
   // On a lossy link, a new connection would need more packets than the retransmission does.
   const bool is_saturated = flow_.is_saturated() || flow_.is_peer_saturated(link.connection_id);
-  return ++link.silent_scan_count > (is_saturated ? 2 : 1) * link_tuning::kMaxSilentScans;
+  if (++link.silent_scan_count <= (is_saturated ? 2 : 1) * link_tuning::kMaxSilentScans) {
+    return false;
+  }
+  // A saturated link may have dropped the answer, whose retransmissions this side cannot see.
+  return is_saturated || link.silent_scan_count > kMaxAcceptScans || !is_awaiting_accept(link);
 }
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
@@ -337,6 +367,23 @@ bool LinkTable::probe_packet_loss(Incarnation node) {
   return min_time && loss_prober_.check_path(node, link->path,
                                              link_tuning::kRetransmissionTime +
                                                  link_tuning::kRoundTripsPerProbe * *min_time);
+}
+
+void LinkTable::forward_loss_warning(Incarnation node) {
+  loss_warning_time_ = runtime_.get_time();
+  if (loss_warning_time_ - flow_.get_tuning().loss_memory / 2 < loss_forward_time_) {
+    return;
+  }
+  loss_forward_time_ = loss_warning_time_;
+  for (const auto& [other_node, link] : links_) {
+    if (other_node != node && link.is_open) {
+      flow_.send_flags(link.connection_id, FlowStatus::kHasLossyPeer);
+    }
+  }
+}
+
+bool LinkTable::has_loss_warning() const {
+  return runtime_.get_time() - flow_.get_tuning().loss_memory < loss_warning_time_;
 }
 
 std::optional<Address> LinkTable::find_proxy_address(Incarnation node) const {
@@ -396,9 +443,11 @@ void LinkTable::probe_paths(Link& link) {
   // On a full link, padding would add to the load that has caused the silence.
   const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id);
   // There, a return to the direct path would also cost a slow reconnection, and the queued frames.
+  // After a cut in one direction, frames still arrive through the proxy, but no pong does.
   const bool may_leave_proxy =
       link.path.proxy_address && is_padded &&
-      (now >= link.direct_probe_time || phase == link_tuning::kProxySuspectScans);
+      (now >= link.direct_probe_time || phase == link_tuning::kProxySuspectScans ||
+       (phase < link_tuning::kProxySuspectScans && flow_.is_stalled(link.connection_id)));
   // An attempt to connect is itself a probe of its path.
   if ((phase == link_tuning::kSuspectScans && link.is_open) || may_leave_proxy) {
     link.direct_probe_time = now + link_tuning::kDirectProbeInterval;

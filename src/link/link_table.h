@@ -65,6 +65,8 @@ class LinkTable final : public ConnectionHandler {
   [[nodiscard]] bool is_ordered(Incarnation node) const;
   // Returns the link's connection if it is open. Neither connects nor expects an answer.
   [[nodiscard]] ConnectionId find_connection(Incarnation node) const;
+  // The same, but the link does not count as idle.
+  ConnectionId keep_connection(Incarnation node);
 
   // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
   [[nodiscard]] bool is_transferring(Incarnation node) const;
@@ -80,6 +82,13 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether a padded probe of the link's path has taken as long as a retransmission. Each
   // probe costs a connection, and the calls start about two in a second.
   bool probe_packet_loss(Incarnation node);
+
+  // A leader on `node` has reported that its link drops packets. That link may drop all its
+  // warnings to some nodes, so this passes them on to every other link, at most once in half of
+  // loss_memory.
+  void forward_loss_warning(Incarnation node);
+  // Returns whether such a warning has arrived within loss_memory, directly or forwarded.
+  [[nodiscard]] bool has_loss_warning() const;
 
   // Returns the proxy of the connections that this side opens, if they have one.
   [[nodiscard]] std::optional<Address> find_proxy_address(Incarnation node) const;
@@ -138,6 +147,7 @@ class LinkTable final : public ConnectionHandler {
   void close_link(Link& link);
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
+  [[nodiscard]] bool is_awaiting_accept(const Link& link) const;
   bool check_silence(Link& link);
   void start_control_connection(Link& link);
   void scan_control_connection(Link& link);
@@ -160,6 +170,8 @@ class LinkTable final : public ConnectionHandler {
   PathProber prober_{runtime_, std::bind_front(&LinkTable::change_path, this)};
   LossProber loss_prober_{runtime_};
   std::size_t scan_count_ = 0;
+  Time loss_warning_time_ = Time::min();
+  Time loss_forward_time_ = Time::min();
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;
 };

@@ -10,14 +10,16 @@ constexpr std::size_t kPreferredTransferBytes = 64 * kKiB;
 
 timespec to_timespec(const Timestamp& time) { return {time.seconds, time.nanoseconds}; }
 
+bool is_private_root(const FileStatus& status) {
+  return status.inode_id == kRootInodeId && (status.mode & (S_IRWXG | S_IRWXO)) == 0;
+}
+
 }  // namespace
 
 uid_t FuseRequest::get_shown_uid(const FileStatus& status) const {
   const uid_t mount_uid = get_backend().options.root_uid;
-  const bool is_private_root =
-      status.inode_id == kRootInodeId && (status.mode & (S_IRWXG | S_IRWXO)) == 0;
-  return is_private_root && mount_uid != 0 && !get_file_system().is_writer() ? mount_uid
-                                                                             : status.uid;
+  return is_private_root(status) && mount_uid != 0 && !get_file_system().is_writer() ? mount_uid
+                                                                                     : status.uid;
 }
 
 struct stat FuseRequest::make_stat(const FileStatus& status) const {
@@ -25,6 +27,9 @@ struct stat FuseRequest::make_stat(const FileStatus& status) const {
   struct stat result{};
   result.st_ino = status.inode_id;
   result.st_mode = status.mode;
+  if (is_private_root(status) && get_backend().options.shows_public_root) {
+    result.st_mode |= ACCESSPERMS;
+  }
   result.st_nlink = status.link_count;
   result.st_uid = get_shown_uid(status);
   result.st_gid = status.gid;
@@ -67,7 +72,7 @@ void FuseRequest::send_status(const FileStatus& status, Duration timeout) const 
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status) const {
-  return make_entry(status, get_backend().select_attribute_timeout(status, get_thread_id()));
+  return make_entry(status, get_backend().select_entry_attribute_timeout(status, get_thread_id()));
 }
 
 fuse_entry_param FuseRequest::make_entry(const FileStatus& status,

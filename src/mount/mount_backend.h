@@ -12,6 +12,7 @@
 #include "fs/prefetch/prefetcher.h"
 #include "fuse/fuse_session.h"
 #include "mount/mount_options.h"
+#include "os/background_close.h"
 
 namespace ramvol {
 
@@ -60,6 +61,10 @@ class MountBackend {
   virtual Duration select_attribute_timeout(const FileStatus& /*status*/, pid_t /*thread_id*/) {
     return cache_timeouts.attribute_timeout;
   }
+  // Replaces that for a reply with `is_entry`, whose receiver does not hold the inode yet.
+  virtual Duration select_entry_attribute_timeout(const FileStatus& status, pid_t thread_id) {
+    return select_attribute_timeout(status, thread_id);
+  }
   // Returns the pages that st_blocks counts. Tools skip the holes that it implies.
   [[nodiscard]] virtual std::uint64_t count_reported_pages(const FileStatus& status) {
     return status.is_incomplete() ? count_pages(status.size) : status.page_count;
@@ -69,6 +74,7 @@ class MountBackend {
   CallerAffinity& affinity;
   const MountOptions& options;
   const CacheTimeouts cache_timeouts;
+  BackgroundClose root_reference;  // Outlives `session`. See defer_teardown().
   std::unique_ptr<FuseSession> session;
   std::unique_ptr<Prefetcher> prefetcher;
   std::unique_ptr<FileSystem> file_system;
@@ -91,6 +97,11 @@ class MountBackend {
   virtual void handle_request();
   // Handles the queued requests, and waits until their changes are acknowledged.
   Result<void> drain_requests();
+  // For stop(). The unmount then does not wait while the kernel frees its inodes and pages, which
+  // takes 0.6 s for each GiB.
+  void defer_teardown() {
+    root_reference.descriptor = session->get_mount_point().open_topmost_root();
+  }
 
  private:
   bool is_watching_requests_ = false;

@@ -23,8 +23,13 @@ struct MountOptions {
   // The user for whom the volume is mounted. See FileSystemOptions, and get_shown_uid().
   uid_t root_uid = geteuid();
   gid_t root_gid = getegid();
+  // A root directory that is stored as private to its owner is shown with the mode 0777. That is
+  // for the mount of a pod, whose users are not known, and whose path only root can reach.
+  bool shows_public_root = false;
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
-  bool may_publish = false;               // See FileSystemOptions.
+  bool may_publish = false;               // For these three, see FileSystemOptions.
+  std::shared_ptr<ChangeLog> change_log;
+  FlatteningBounds flattening_bounds;
   // The group enforces that the volume has no other writer, ever, and no reader before its seal.
   // False for the clone of a cache in a cluster below kPrivateVolumeFeatureLevel.
   bool is_private = false;
@@ -36,6 +41,9 @@ struct MountOptions {
   std::shared_ptr<RequestObserver> request_observer;  // May be null.
   // While this returns true, each path that leads through the mount must send a request.
   std::function<bool()> needs_path_walks = [] { return false; };
+  // Gets the time without a completed read while a writer loads its metadata. An error ends the
+  // start of the mount. May be empty.
+  std::function<Result<void>(Duration stall_time)> check_load_stall;
   LeaseObserver lease_observer;  // May be empty. Only an unsealed reader calls it.
 };
 

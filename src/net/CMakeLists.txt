@@ -1,5 +1,6 @@
 ramvol_add_library(net ramvol_auth ramvol_os OpenSSL::SSL absl::strings)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(ipsec_mb_library IPSec_MB REQUIRED)
-  target_link_libraries(ramvol_net PRIVATE ${ipsec_mb_library})
+  pkg_check_modules(gcrypt REQUIRED IMPORTED_TARGET libgcrypt)
+  target_link_libraries(ramvol_net PRIVATE ${ipsec_mb_library} PkgConfig::gcrypt)
 endif()

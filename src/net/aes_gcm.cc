@@ -5,6 +5,7 @@
 
 #if defined(__x86_64__)
 #define NO_COMPAT_IMB_API_053  // Those names collide with OpenSSL's.
+#include <gcrypt.h>
 #include <intel-ipsec-mb.h>
 #endif
 
@@ -71,8 +72,8 @@ class OpenSslAesGcm final : public AesGcm {
 };
 
 #if defined(__x86_64__)
-// Returns null on a CPU without vector AES. The manager serves only as a table of functions, so all
-// threads share it.
+// Returns null without vector AES for AVX-512. The manager serves only as a table of functions, so
+// all threads share it.
 IMB_MGR* find_vector_aes_manager() {
   static IMB_MGR* const manager = []() -> IMB_MGR* {
     if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2) {
@@ -87,14 +88,14 @@ IMB_MGR* find_vector_aes_manager() {
   return manager;
 }
 
-class VectorAesGcm final : public AesGcm {
+class IpsecMbAesGcm final : public AesGcm {
  public:
-  VectorAesGcm(IMB_MGR& manager, const CipherKey& key) : manager_(&manager) {
+  IpsecMbAesGcm(IMB_MGR& manager, const CipherKey& key) : manager_(&manager) {
     IMB_AES128_GCM_PRE(manager_, key.data(), &key_data_);
   }
-  VectorAesGcm(const VectorAesGcm&) = delete;
-  VectorAesGcm& operator=(const VectorAesGcm&) = delete;
-  ~VectorAesGcm() override { OPENSSL_cleanse(&key_data_, sizeof(key_data_)); }
+  IpsecMbAesGcm(const IpsecMbAesGcm&) = delete;
+  IpsecMbAesGcm& operator=(const IpsecMbAesGcm&) = delete;
+  ~IpsecMbAesGcm() override { OPENSSL_cleanse(&key_data_, sizeof(key_data_)); }
 
   void encrypt_parts(const Nonce& nonce, Bytes associated_data, std::span<const Bytes> parts,
                      std::byte* output) override {
@@ -126,21 +127,87 @@ class VectorAesGcm final : public AesGcm {
   IMB_MGR* manager_;
   alignas(64) gcm_key_data key_data_{};
 };
+
+// In FIPS mode, libgcrypt refuses to encrypt under a nonce that it has not generated.
+bool can_use_gcrypt() {
+  constexpr std::uint64_t kFeatures = IMB_FEATURE_AVX2 | IMB_FEATURE_VAES;
+  return (imb_get_feature_flags() & kFeatures) == kFeatures &&
+         gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
+}
+
+class GcryptAesGcm final : public AesGcm {
+ public:
+  explicit GcryptAesGcm(const CipherKey& key) {
+    RAMVOL_CHECK(gcry_cipher_open(&handle_, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, 0) == 0 &&
+                 gcry_cipher_setkey(handle_, key.data(), key.size()) == 0);
+  }
+  GcryptAesGcm(const GcryptAesGcm&) = delete;
+  GcryptAesGcm& operator=(const GcryptAesGcm&) = delete;
+  ~GcryptAesGcm() override { gcry_cipher_close(handle_); }  // That wipes the key.
+
+  void encrypt_parts(const Nonce& nonce, Bytes associated_data, std::span<const Bytes> parts,
+                     std::byte* output) override {
+    start_message(nonce, associated_data);
+    for (const Bytes part : parts) {
+      // A null input would mean encryption in place.
+      RAMVOL_CHECK(part.empty() || gcry_cipher_encrypt(handle_, output, part.size(), part.data(),
+                                                       part.size()) == 0);
+      output += part.size();
+    }
+    RAMVOL_CHECK(gcry_cipher_gettag(handle_, output, kTagBytes) == 0);
+  }
+
+  bool decrypt_bytes(const Nonce& nonce, Bytes associated_data, Bytes input,
+                     std::byte* output) override {
+    start_message(nonce, associated_data);
+    const std::size_t size = input.size() - kTagBytes;
+    return gcry_cipher_decrypt(handle_, output, size, input.data(), size) == 0 &&
+           gcry_cipher_checktag(handle_, &input[size], kTagBytes) == 0;
+  }
+
+ private:
+  void start_message(const Nonce& nonce, Bytes associated_data) {
+    RAMVOL_CHECK(
+        gcry_cipher_setiv(handle_, nonce.data(), nonce.size()) == 0 &&
+        gcry_cipher_authenticate(handle_, associated_data.data(), associated_data.size()) == 0);
+  }
+
+  gcry_cipher_hd_t handle_ = nullptr;
+};
 #endif
 
 }  // namespace
 
-std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::CipherKey& key) {
-  return std::make_unique<OpenSslAesGcm>(key);
+std::span<const AesGcmLibrary> list_aes_gcm_libraries() {
+  // Exit handlers may still connect, so neither variable has a destructor.
+  static std::array<AesGcmLibrary, 3> libraries;
+  static const std::size_t library_count = [] {
+    std::size_t count = 0;
+#if defined(__x86_64__)
+    if (find_vector_aes_manager() != nullptr) {
+      libraries[count++] = AesGcmLibrary::kIpsecMb;
+    }
+    if (can_use_gcrypt()) {
+      libraries[count++] = AesGcmLibrary::kGcrypt;
+    }
+#endif
+    libraries[count++] = AesGcmLibrary::kOpenSsl;
+    return count;
+  }();
+  return std::span(libraries).first(library_count);
 }
 
-std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::CipherKey& key) {
+std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::CipherKey& key,
+                                       [[maybe_unused]] AesGcmLibrary library) {
 #if defined(__x86_64__)
-  if (IMB_MGR* manager = find_vector_aes_manager()) {
-    return std::make_unique<VectorAesGcm>(*manager, key);
+  if (library == AesGcmLibrary::kIpsecMb) {
+    return std::make_unique<IpsecMbAesGcm>(*find_vector_aes_manager(), key);
+  }
+  if (library == AesGcmLibrary::kGcrypt) {
+    return std::make_unique<GcryptAesGcm>(key);
   }
 #endif
-  return create_openssl_aes_gcm(key);
+  return std::make_unique<OpenSslAesGcm>(key);
 }
 
 }  // namespace ramvol::net

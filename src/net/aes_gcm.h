@@ -26,11 +26,17 @@ class AesGcm {
                                            std::byte* output) = 0;
 };
 
-// Runs on every CPU.
-std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::CipherKey& key);
+// From the fastest to the slowest. See journal/design/tls-record-layer.md.
+enum class AesGcmLibrary : std::uint8_t {
+  kIpsecMb,  // Needs vector AES with AVX-512, and is then over four times as fast as OpenSSL 3.0.
+  kGcrypt,   // Needs vector AES with AVX2, and is then a quarter faster than OpenSSL 3.0.
+  kOpenSsl,  // Runs on every CPU.
+};
 
-// Returns the fastest implementation for this CPU. With vector AES instructions, Intel's
-// multi-buffer library is over four times as fast as OpenSSL 3.0, which does not use them.
-std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::CipherKey& key);
+// Returns the libraries that this machine can use, the fastest first.
+std::span<const AesGcmLibrary> list_aes_gcm_libraries();
+
+std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::CipherKey& key,
+                                       AesGcmLibrary library = list_aes_gcm_libraries().front());
 
 }  // namespace ramvol::net

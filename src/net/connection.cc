@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "auth/credential_frames.h"
+#include "net/io_parts.h"
 #include "net/socket.h"
 #include "wire/frame_type.h"
 
@@ -18,8 +19,6 @@ namespace {
 constexpr std::size_t kReceiveBudgetBytes = 256 * kKiB;
 // A shorter payload arrives in one packet, and stays in the cache until it is handled.
 constexpr std::size_t kMinObservedPayloadBytes = 64 * kKiB;
-// The peer decrypts one slice while this side encrypts the next, and both stay in the cache.
-constexpr std::size_t kEncodeSliceBytes = 128 * kKiB;
 
 // The kernel reports a poisoned page of a send only as EFAULT. A load from it raises SIGBUS.
 void touch_pages(std::span<const iovec> parts) {
@@ -29,18 +28,6 @@ void touch_pages(std::span<const iovec> parts) {
       std::ignore = char{bytes[offset]};
     }
   }
-}
-
-// Removes `byte_count` bytes from the front of `parts`.
-std::span<iovec> skip_bytes(std::span<iovec> parts, std::size_t byte_count) {
-  while (!parts.empty() && parts.front().iov_len <= byte_count) {
-    byte_count -= parts.front().iov_len;
-    parts = parts.subspan(1);
-  }
-  if (!parts.empty()) {
-    parts.front() = to_iovec(get_part_bytes(parts.front()).subspan(byte_count));
-  }
-  return parts;
 }
 
 }  // namespace
@@ -255,6 +242,17 @@ void Connection::handle_denial(Bytes body) {
   close_socket(reason);
 }
 
+// A connection between node caches also carries the frames of flow control.
+Epoll& Connection::select_epoll(FrameType type) const {
+  if (context_.cache_epoll != nullptr && !rings_ &&
+      (type == FrameType::kCacheRequest || type == FrameType::kCacheResponse ||
+       epoll_ == context_.cache_epoll)) {
+    return *context_.cache_epoll;
+  }
+  return type == FrameType::kControl && context_.control_epoll != nullptr ? *context_.control_epoll
+                                                                          : context_.epoll;
+}
+
 void Connection::dispatch_frames() {
   while (!close_reason_) {
     const Result<std::optional<Frame>> frame = decoder_.decode_frame();
@@ -272,9 +270,7 @@ void Connection::dispatch_frames() {
         context_.credential.store_interim_credential((*frame)->body);
       }
     } else if (*frame) {
-      Epoll& epoll = (*frame)->type == FrameType::kControl && context_.control_epoll != nullptr
-                         ? *context_.control_epoll
-                         : context_.epoll;
+      Epoll& epoll = select_epoll((*frame)->type);
       if (epoll_ != &epoll && !watch_socket(epoll)) {
         break;
       }
@@ -330,7 +326,7 @@ void Connection::schedule_flush() {
 void Connection::flush_output() {
   is_flush_scheduled_ = false;
   if (!staged_parts_.empty()) {
-    if (!close_reason_) {
+    if (!close_reason_ && !offload_staged_parts()) {
       send_staged_parts();
     }
     staged_bytes_ = 0;
@@ -342,6 +338,41 @@ void Connection::flush_output() {
   }
 }
 
+void Connection::observe_queue() {
+  is_queue_observed_ = true;
+  if (offloaded_output_) {
+    offloaded_output_->is_queue_observed = true;
+  }
+}
+
+// Returns whether an I/O thread sends them. It must while it has earlier bytes of this connection.
+bool Connection::offload_staged_parts() {
+  if (!protocol_.get_records()) {
+    return false;
+  }
+  Offloader& offloader = context_.offloader;
+  const bool should_offload = offloader.record_flush(staged_parts_);
+  if (!offloaded_output_ || offloaded_output_->queued_bytes == 0) {
+    offloaded_output_.reset();
+    if (!should_offload || !protocol_.get_output().is_empty()) {
+      return false;
+    }
+    const Result<IoThread*> thread = offloader.select_thread();
+    if (!thread) {
+      context_.report_warning(thread.error().message);
+      return false;
+    }
+    offloaded_output_ =
+        std::make_shared<OffloadedOutput>(**thread, socket_.get(), protocol_.get_records());
+  }
+  if (std::exchange(is_queue_observed_, false)) {
+    offloaded_output_->is_queue_observed = true;
+  }
+  offloader.submit_parts(offloaded_output_, staged_parts_);
+  context_.epoll.record_transfer(get_event_key(), staged_bytes_);
+  return true;
+}
+
 void Connection::send_staged_parts() {
   std::span<iovec> parts = staged_parts_;
   while (!parts.empty() && !close_reason_) {
@@ -350,7 +381,7 @@ void Connection::send_staged_parts() {
       parts = skip_bytes(parts, send_parts(parts.first(part_count)));
       continue;
     }
-    parts = skip_bytes(parts, protocol_.encode_output(parts, kEncodeSliceBytes));
+    parts = skip_bytes(parts, protocol_.encode_output(parts, TlsRecordLayer::kSliceBytes));
     if (!is_blocked_) {
       send_queued_output();
     }
@@ -425,6 +456,9 @@ void Connection::close_socket(CloseReason reason) {
     epoll_->remove_descriptor(socket_.get());
     if (refuses_descriptors_) {
       context_.socket_closer.close_socket(std::move(socket_));
+    }
+    if (const auto output = std::exchange(offloaded_output_, nullptr)) {
+      output->thread.close_output(*output, std::move(socket_));
     }
     socket_.reset();
   }

@@ -11,6 +11,7 @@
 #include "net/connection_protocol.h"
 #include "net/epoll.h"
 #include "net/frame_codec.h"
+#include "net/offloader.h"
 #include "net/tcp_counters.h"
 #include "net/transport_options.h"
 #include "net/untrusted_socket.h"
@@ -29,8 +30,12 @@ struct ConnectionContext {
   ClientCredential credential;  // Of the outbound connections.
   PayloadObserver* payload_observer = nullptr;
   Epoll* control_epoll = nullptr;  // If set, it watches the connections that carry kControl frames.
+  // Has the connections between node caches, of which each iteration serves one. So a write waits
+  // for one slice of their input, however many nodes send chunks. Null without a listener.
+  Epoll* cache_epoll = nullptr;
 
   SocketCloser socket_closer;
+  Offloader offloader{options.offload, epoll};
   BufferPool pool;
   std::vector<ConnectionId> unflushed_ids;
   std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
@@ -102,10 +107,11 @@ class Connection {
   void stage_bytes(Bytes bytes);
   void flush_output();
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return staged_bytes_ + protocol_.get_queued_bytes();
+    return staged_bytes_ + protocol_.get_queued_bytes() +
+           (offloaded_output_ ? offloaded_output_->queued_bytes.load() : 0);
   }
-  // Sets has_observed_queue_shrunk the next time that the socket takes bytes.
-  void observe_queue() { is_queue_observed_ = true; }
+  // Makes the loop run its pollers the next time that the socket takes bytes.
+  void observe_queue();
 
   // See Runtime.
   bool check_transfer_progress();
@@ -130,11 +136,13 @@ class Connection {
   void accept_rings(const FileDescriptor& memory);
   void consume_input(Bytes input);
   void advance_handshake(Bytes& input);
+  [[nodiscard]] Epoll& select_epoll(FrameType type) const;
   void dispatch_frames();
   void handle_denial(Bytes body);
   bool report_payload_prefix(const Frame& frame, std::size_t payload_bytes);
 
   void schedule_flush();
+  bool offload_staged_parts();
   void send_staged_parts();
   void send_queued_output();
   std::size_t send_parts(std::span<iovec> parts);
@@ -152,6 +160,7 @@ class Connection {
   FrameDecoder decoder_;
   std::vector<iovec> staged_parts_;
   std::size_t staged_bytes_ = 0;
+  std::shared_ptr<OffloadedOutput> offloaded_output_;  // Null unless the last flush was offloaded.
   TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
   bool refuses_descriptors_ = false;

@@ -55,7 +55,7 @@ Result<void> ConnectionProtocol::advance_handshake(Bytes& input) {
   }
   uses_shared_memory_ = handshake.uses_shared_memory();
   if (tls_handshake_) {
-    tls_records_ = std::make_unique<TlsRecordLayer>(tls_handshake_->get_secrets(), output_);
+    tls_records_ = std::make_shared<TlsRecordLayer>(tls_handshake_->get_secrets());
   }
   if (const std::optional<Key> binding = handshake.get_proof_binding()) {
     start_node_proof(*binding);
@@ -117,7 +117,7 @@ Result<std::size_t> ConnectionProtocol::decode_bytes(Bytes& input, MutableBytes 
 
 std::size_t ConnectionProtocol::encode_output(std::span<const iovec> parts, std::size_t max_bytes) {
   if (tls_records_) {
-    return tls_records_->encrypt_parts(parts, max_bytes);
+    return tls_records_->encrypt_parts(parts, max_bytes, output_);
   }
   std::size_t total_bytes = 0;
   for (auto part = parts.begin(); part != parts.end() && total_bytes < max_bytes; ++part) {

@@ -48,6 +48,9 @@ class ConnectionProtocol {
   // They are held back until the peer is authenticated.
   std::size_t encode_output(std::span<const iovec> parts, std::size_t max_bytes = SIZE_MAX);
 
+  // Returns null unless frames now pass through TLS records.
+  [[nodiscard]] const std::shared_ptr<TlsRecordLayer>& get_records() const { return tls_records_; }
+
   // The bytes that the socket must send next.
   ByteQueue& get_output() { return output_; }
   [[nodiscard]] std::size_t get_queued_bytes() const {
@@ -72,7 +75,7 @@ class ConnectionProtocol {
   std::unique_ptr<ExpectedProof> expected_proof_;
   std::unique_ptr<Handshake> plaintext_handshake_;
   std::unique_ptr<TlsHandshake> tls_handshake_;
-  std::unique_ptr<TlsRecordLayer> tls_records_;  // Replaces tls_handshake_ at its end.
+  std::shared_ptr<TlsRecordLayer> tls_records_;  // Replaces tls_handshake_ at its end.
   Result<void> start_result_;
   std::size_t handshake_bytes_ = 0;
   std::optional<Principal> principal_;

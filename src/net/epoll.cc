@@ -71,6 +71,7 @@ std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
                                                                   : collect_events();
     end_time = read_boot_clock();
   }
+  wait_time_ += end_time - start_time;
   spin_policy_.record_wait(end_time - start_time);
   return events;
 }

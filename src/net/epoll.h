@@ -18,7 +18,14 @@
 
 namespace ramvol::net {
 
-enum class EventSource : std::uint8_t { kConnection, kListener, kBackground, kDescriptor, kTimer };
+enum class EventSource : std::uint8_t {
+  kConnection,
+  kListener,
+  kBackground,
+  kDescriptor,
+  kTimer,
+  kIoThreads
+};
 
 struct EventKey {
   EventSource source : 8;
@@ -50,6 +57,9 @@ class Epoll {
   void set_polling_mode(PollingMode mode) { spin_policy_.set_mode(mode); }
   [[nodiscard]] Duration get_polling_time() const { return polling_time_; }
 
+  // Returns the total duration of the waits, including their polls.
+  [[nodiscard]] Duration get_wait_time() const { return wait_time_; }
+
   // Reports the input of `rings` under `key` until they are idle. Only for the thread that waits.
   void poll_rings(const std::shared_ptr<SharedRings>& rings, EventKey key);
   // Makes later input of any rings show on the descriptor. Returns false if some is already
@@ -77,6 +87,7 @@ class Epoll {
   std::atomic<bool> has_partial_frame_ = false;          // Likewise.
   std::uint32_t wait_count_ = 0;
   Duration polling_time_{};
+  Duration wait_time_{};
   std::vector<epoll_event> events_;
 };
 

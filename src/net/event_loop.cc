@@ -213,6 +213,12 @@ void EventLoop::send(ConnectionId connection_id, FrameType type, std::initialize
 
 void EventLoop::flush() { transport_->flush(); }
 
+void EventLoop::lend_memory(Bytes memory) { transport_->get_offloader().lend_memory(memory); }
+
+std::uint64_t EventLoop::pass_send_barrier(std::uint64_t position) {
+  return transport_->get_offloader().pass_send_barrier(position);
+}
+
 std::size_t EventLoop::get_queued_bytes(ConnectionId connection_id) {
   return transport_->get_queued_bytes(connection_id);
 }

@@ -93,6 +93,8 @@ class EventLoop final : public Runtime {
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload) override;
   void flush() override;
+  void lend_memory(Bytes memory) override;
+  std::uint64_t pass_send_barrier(std::uint64_t position) override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
   bool is_connecting(ConnectionId connection_id) override;

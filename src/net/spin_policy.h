@@ -54,6 +54,9 @@ class SpinPolicy {
       return;
     }
     const bool is_short = duration < get_spin_limit();
+    is_sparse_bulk_ &= duration < kMinIdleWait && waits_since_idle_ < kMaxSparseWaitCount;
+    waits_since_idle_ =
+        duration < kMinIdleWait ? std::min(waits_since_idle_ + 1, kMaxSparseWaitCount) : 0;
     int& confidence = is_inside_frame_ ? frame_confidence_ : confidences_[history_];
     confidence = std::clamp(confidence + (is_short ? 1 : -2), 0, kMaxConfidence);
     if (!is_inside_frame_) {
@@ -81,7 +84,11 @@ class SpinPolicy {
   // Call it before every wait, with one bit for each connection that has moved bulk data since the
   // last. On more connections than one group has, requests overlap and hide each other's wake-ups.
   // The loop then polls for no longer than a wake-up costs.
+  //
+  // The same holds for bulk data soon after an idle period. No caller then waits in a closed loop,
+  // and polling would add a third to the CPU time of a write, for a few percent of its latency.
   void record_bulk_connections(std::uint64_t connection_mask) {
+    is_sparse_bulk_ |= connection_mask != 0 && waits_since_idle_ < kMaxSparseWaitCount;
     bulk_connection_mask_ |= connection_mask;
     if (++wait_count_ % kBulkWindowWaitCount == 0) {
       const int connection_count = std::popcount(std::exchange(bulk_connection_mask_, 0));
@@ -102,6 +109,8 @@ class SpinPolicy {
   static constexpr std::uint32_t kBulkWindowWaitCount = 32;
   static constexpr int kGroupConnectionCount = 3;  // Of a leader: the writer and two followers.
   static constexpr Duration kWakeUpCost = 25us;
+  static constexpr Duration kMinIdleWait = 500us;
+  static constexpr int kMaxSparseWaitCount = 32;
   static constexpr int kMaxExclusiveSkipCount = 255;
 
   // The sender of the event may need this core, so a short sleep does not predict a short poll.
@@ -118,6 +127,9 @@ class SpinPolicy {
   }
 
   [[nodiscard]] Duration get_spin_limit() const {
+    if (is_sparse_bulk_) {
+      return std::min(max_spin_, kWakeUpCost);
+    }
     return is_inside_frame_ ? max_spin_ : spin_limit_;
   }
 
@@ -130,6 +142,8 @@ class SpinPolicy {
   std::array<int, 16> confidences_{};
   bool is_inside_frame_ = false;
   int frame_confidence_ = 0;
+  int waits_since_idle_ = kMaxSparseWaitCount;
+  bool is_sparse_bulk_ = false;
   Time resume_time_{};
   int shared_count_ = 0;  // Of recent polls that shared their core.
   std::uint32_t wait_count_ = 0;

@@ -1,6 +1,5 @@
 #include "net/tls_handshake.h"
 
-#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -99,11 +98,13 @@ struct TlsHandshake::Callbacks {
     const std::string_view text(line);
     const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
     if (is_clients || text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
-      const std::string bytes = absl::HexStringToBytes(line + text.rfind(' ') + 1);
-      RAMVOL_CHECK(bytes.size() == sizeof(Key));
       const bool is_incoming = is_clients == session.policy_.has_value();
-      (is_incoming ? session.secrets_.incoming : session.secrets_.outgoing) =
-          load_record<Key>(to_bytes(bytes));
+      Key& secret = is_incoming ? session.secrets_.incoming : session.secrets_.outgoing;
+      std::size_t byte_count = 0;
+      RAMVOL_CHECK(OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.data()),
+                                         secret.size(), &byte_count, line + text.rfind(' ') + 1,
+                                         /*sep=*/'\0') == 1 &&
+                   byte_count == secret.size());
       ++session.secret_count_;
     }
   }

@@ -22,16 +22,16 @@ constexpr std::array kKeyUpdate{std::byte{24}, std::byte{0}, std::byte{0}, std::
 // HKDF-Expand-Label with an empty context (RFC 8446, section 7.1). No output exceeds one block, so
 // it is one HMAC.
 template <typename Output>
-Output expand_label(const Key& secret, std::string_view label) {
+Wiped<Output> expand_label(const Key& secret, std::string_view label) {
   static_assert(sizeof(Output) <= sizeof(Key));
   const std::string full_label = fmt::format("tls13 {}", label);
   const std::string message = std::string{0, sizeof(Output), static_cast<char>(full_label.size())} +
                               full_label + std::string{0, 1};
-  Key digest;
+  Wiped<Key> digest;
   RAMVOL_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                     reinterpret_cast<const unsigned char*>(message.data()), message.size(),
                     reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
-  Output output;
+  Wiped<Output> output;
   std::copy_n(digest.begin(), output.size(), output.begin());
   return output;
 }
@@ -42,7 +42,7 @@ tl::unexpected<Error> make_read_error(std::string_view cause) {
 
 }  // namespace
 
-TlsRecordLayer::TrafficKey::TrafficKey(const Key& traffic_secret)
+TlsRecordLayer::TrafficKey::TrafficKey(const Wiped<Key>& traffic_secret)
     : secret(traffic_secret),
       initialization_vector(expand_label<AesGcm::Nonce>(secret, "iv")),
       cipher(create_aes_gcm(expand_label<AesGcm::CipherKey>(secret, "key"))) {}
@@ -60,7 +60,8 @@ AesGcm::Nonce TlsRecordLayer::TrafficKey::take_nonce() {
   return nonce;
 }
 
-void TlsRecordLayer::write_record(std::span<const Bytes> parts, std::size_t part_bytes) {
+void TlsRecordLayer::write_record(std::span<const Bytes> parts, std::size_t part_bytes,
+                                  ByteQueue& output) {
   const std::size_t length = part_bytes + AesGcm::kTagBytes;
   const auto encrypt_to = [&](std::byte* record) {
     std::byte* length_field = std::ranges::copy(kRecordPrefix, record).out;
@@ -69,30 +70,31 @@ void TlsRecordLayer::write_record(std::span<const Bytes> parts, std::size_t part
     outgoing_key_.cipher->encrypt_parts(outgoing_key_.take_nonce(), {record, kHeaderBytes}, parts,
                                         record + kHeaderBytes);
   };
-  if (std::byte* record = output_.append_contiguous(kHeaderBytes + length)) {
+  if (std::byte* record = output.append_contiguous(kHeaderBytes + length)) {
     encrypt_to(record);
   } else {  // Once for each of the queue's buffers.
     std::vector<std::byte> split_record(kHeaderBytes + length);
     encrypt_to(split_record.data());
-    output_.append_bytes(split_record);
+    output.append_bytes(split_record);
   }
 }
 
-void TlsRecordLayer::update_outgoing_key() {
-  write_record(std::array<Bytes, 2>{kKeyUpdate, kHandshakeType}, kKeyUpdate.size() + 1);
-  outgoing_key_ = outgoing_key_.derive_next_key();
+void TlsRecordLayer::update_outgoing_key(ByteQueue& output) {
   is_key_update_requested_ = false;
+  write_record(std::array<Bytes, 2>{kKeyUpdate, kHandshakeType}, kKeyUpdate.size() + 1, output);
+  outgoing_key_ = outgoing_key_.derive_next_key();
 }
 
-std::size_t TlsRecordLayer::encrypt_parts(std::span<const iovec> parts, std::size_t max_bytes) {
+std::size_t TlsRecordLayer::encrypt_parts(std::span<const iovec> parts, std::size_t max_bytes,
+                                          ByteQueue& output) {
   absl::InlinedVector<Bytes, 16> record_parts;
   std::size_t content_bytes = 0;
   const auto finish_record = [&] {
     if (is_key_update_requested_ || outgoing_key_.record_count >= kMaxRecordsPerKey) {
-      update_outgoing_key();
+      update_outgoing_key(output);
     }
     record_parts.emplace_back(kApplicationDataType);
-    write_record(record_parts, std::exchange(content_bytes, 0) + 1);
+    write_record(record_parts, std::exchange(content_bytes, 0) + 1, output);
     record_parts.resize(0);
   };
   std::size_t total_bytes = 0;
@@ -171,15 +173,33 @@ Result<Bytes> TlsRecordLayer::open_record(Bytes record, std::byte* output) {
   if (type == kApplicationDataType[0]) {
     return content;
   }
-  const Bytes key_update_prefix = Bytes(kKeyUpdate).first(kKeyUpdate.size() - 1);
-  if (type != kHandshakeType[0] || content.size() != kKeyUpdate.size() ||
-      !std::ranges::equal(content.first(key_update_prefix.size()), key_update_prefix)) {
+  if (type != kHandshakeType[0]) {
     return make_read_error(fmt::format(
         "the peer sent a record of content_type={}, such as an alert", std::to_integer<int>(type)));
   }
-  is_key_update_requested_ |= content.back() != std::byte{};
+  return handle_key_update(content).map([] { return Bytes(); });
+}
+
+Result<void> TlsRecordLayer::handle_key_update(Bytes message) {
+  const Bytes prefix = Bytes(kKeyUpdate).first(kKeyUpdate.size() - 1);
+  if (message.size() != kKeyUpdate.size() ||
+      !std::ranges::equal(message.first(prefix.size()), prefix)) {
+    return make_read_error("the peer sent a handshake message other than KeyUpdate");
+  }
+  const int request_update = std::to_integer<int>(message.back());
+  if (request_update > 1) {
+    return make_read_error(fmt::format("a KeyUpdate has request_update={}", request_update));
+  }
+  if (incoming_key_.record_count < kMinRecordsPerKey &&
+      ++early_key_update_count_ > kMaxEarlyKeyUpdateCount) {
+    return make_read_error(fmt::format("the peer has updated over {} keys within {} records each",
+                                       kMaxEarlyKeyUpdateCount, kMinRecordsPerKey));
+  }
+  if (request_update == 1) {
+    is_key_update_requested_ = true;
+  }
   incoming_key_ = incoming_key_.derive_next_key();
-  return Bytes();
+  return {};
 }
 
 Result<std::size_t> TlsRecordLayer::decrypt_input(Bytes& input, MutableBytes plaintext) {

@@ -20,6 +20,7 @@ constexpr std::size_t kBackgroundBatchSize = 16;
 constexpr Duration kMaxBackgroundDuration = 10ms;
 constexpr std::size_t kHandshakeEpollIndex = 0;
 constexpr std::size_t kControlEpollIndex = 1;
+constexpr std::size_t kCacheEpollIndex = 2;
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kBacklogTimeout = 50ms;
 constexpr Duration kConnectRetryInterval = 250ms;
@@ -268,12 +269,14 @@ void Transport::add_listener(FileDescriptor listener, const Address& node_addres
 void Transport::create_background_epolls() {
   for (std::size_t index = 0; index < background_epolls_.size(); ++index) {
     const Epoll& epoll = background_epolls_[index].emplace(
-        FileDescriptor(epoll_create1(EPOLL_CLOEXEC)), Duration::zero(), kBackgroundBatchSize);
+        FileDescriptor(epoll_create1(EPOLL_CLOEXEC)), Duration::zero(),
+        index == kCacheEpollIndex ? 1 : kBackgroundBatchSize);
     const Result<void> result = context_.epoll.add_descriptor(
         epoll.get_descriptor(), {EventSource::kBackground, index}, EPOLLIN);
     RAMVOL_CHECK(result, "{}", result.error().message);
   }
   context_.control_epoll = &*background_epolls_[kControlEpollIndex];
+  context_.cache_epoll = &*background_epolls_[kCacheEpollIndex];
 }
 
 // Level-triggered epoll returns the ready descriptors in turn, so no connection starves.
@@ -409,9 +412,13 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
     accept_connections(listeners_[key.id]);
   } else if (key.source == EventSource::kBackground && key.id == kControlEpollIndex) {
     has_control_event_ = true;
+  } else if (key.source == EventSource::kBackground && key.id == kCacheEpollIndex) {
+    handle_background_events(*context_.cache_epoll);  // One connection, since its batch is 1.
   } else if (key.source == EventSource::kBackground) {
     has_background_input_ = true;
     handle_background_events(*background_epolls_[key.id]);
+  } else if (key.source == EventSource::kIoThreads) {
+    context_.offloader.handle_signal();
   } else {
     handle_connection_event(key, events);
   }

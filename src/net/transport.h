@@ -19,6 +19,7 @@ namespace ramvol::net {
 class Transport {
  public:
   Transport(TransportOptions options, Epoll& epoll);
+  ~Transport() { context_.offloader.stop_threads(); }
 
   void add_listener(FileDescriptor listener, const Address& node_address);
   void set_accept_handler(ConnectionHandler& handler);
@@ -42,6 +43,7 @@ class Transport {
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload);
   void flush();
+  Offloader& get_offloader() { return context_.offloader; }
   std::size_t get_queued_bytes(ConnectionId connection_id);
   bool check_transfer_progress(ConnectionId connection_id);
   bool is_connecting(ConnectionId connection_id);
@@ -119,7 +121,7 @@ class Transport {
   // One for the accepted connections until their key exchange, and one for the rest of their
   // handshakes and for the control plane. Each gets a time slice, so a backlog of key exchanges
   // delays no heartbeat or request, and neither kind delays the replicas.
-  std::array<std::optional<Epoll>, 2> background_epolls_;
+  std::array<std::optional<Epoll>, 3> background_epolls_;
   Duration control_input_interval_{};
   Time control_input_time_ = kNever;  // Until then, the control plane's epoll wakes nobody.
   ConnectionHandler* accept_handler_ = nullptr;

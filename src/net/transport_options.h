@@ -5,6 +5,7 @@
 #include <string>
 
 #include "auth/client_credential.h"
+#include "net/offload_policy.h"
 #include "net/ring_reclaimer.h"
 
 namespace ramvol {
@@ -36,6 +37,7 @@ struct TransportOptions {
   // kernel lets no process of the user send one beyond its RLIMIT_NOFILE, not even the anchor.
   std::size_t max_descriptors_in_flight = 512;
   TlsPolicy tls_policy = TlsPolicy::kBetweenHosts;
+  net::OffloadOptions offload;
 
   // The loop polls for an event that it expects within this time, instead of sleeping. It must span
   // the wake-ups of all other processes on a write's path. Zero disables it

@@ -116,6 +116,7 @@ void NodeAgent::handle_close(ConnectionId connection_id, CloseReason reason) {
   }
   principals_.erase(connection_id);
   gateway_.handle_close(connection_id);
+  relay_.handle_close(connection_id);
   if (controller_ && controller_->is_loaded()) {
     controller_->handle_close(connection_id);
   }
@@ -139,21 +140,22 @@ void NodeAgent::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const bool is_forwarded = envelope->has_caller();
   if (envelope->has_request() && !is_forwarded) {
     handle_request({connection_id, envelope->request_id()}, principal, envelope->request());
-  } else if ((envelope->has_report() || is_forwarded) && principal.has_cluster_secret()) {
-    handle_session_envelope(connection_id, *envelope);
+  } else if ((envelope->has_report() || is_forwarded || envelope->stream_id() != 0) &&
+             principal.has_cluster_secret()) {
+    handle_session_envelope(connection_id, *envelope, frame);
   }
 }
 
-void NodeAgent::handle_session_envelope(ConnectionId session_id, control::Envelope& envelope) {
-  Controller* controller = find_controller();
-  if (controller == nullptr) {
+void NodeAgent::handle_session_envelope(ConnectionId connection_id, control::Envelope& envelope,
+                                        const Frame& frame) {
+  if (Controller* controller = find_controller()) {
+    controller->handle_session_envelope(connection_id, envelope);
+  } else if (is_relayed(envelope)) {
+    relay_.forward_to_leader(connection_id, envelope.stream_id(), frame.body);
+  } else {
     control::NodeCommand command;
     *command.mutable_redirect() = local_state_.get_view();
-    send_node_command(runtime_, session_id, std::move(command));
-  } else if (envelope.has_report()) {
-    controller->get_membership().handle_report(session_id, envelope.report());
-  } else if (envelope.caller().caller_id() != 0) {
-    controller->handle_forwarded_request(session_id, envelope);
+    send_node_command(runtime_, connection_id, std::move(command));
   }
 }
 

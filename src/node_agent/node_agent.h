@@ -11,6 +11,7 @@
 #include "control/encoding.h"
 #include "node_agent/gateway.h"
 #include "node_agent/root_session.h"
+#include "node_agent/session_relay.h"
 
 namespace ramvol {
 
@@ -39,7 +40,8 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   void update_controller();
   // Returns null unless this node leads the root group and has loaded its records.
   Controller* find_controller();
-  void handle_session_envelope(ConnectionId session_id, control::Envelope& envelope);
+  void handle_session_envelope(ConnectionId connection_id, control::Envelope& envelope,
+                               const Frame& frame);
   void handle_request(const RequestOrigin& origin, const Principal& principal,
                       const control::Request& request);
   // Returns when the next one is due.
@@ -58,6 +60,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   LocalState local_state_;
   RootSession session_;
   Gateway gateway_;
+  SessionRelay relay_{runtime_, session_};
   absl::flat_hash_map<ConnectionId, Principal> principals_;
   std::unique_ptr<Controller> controller_;
   Time next_load_time_{};

@@ -10,6 +10,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kUseTimeResolution = 1s;
+// Exceeds the interval of a session's heartbeats, which report every change.
+constexpr Duration kMaxReportDelay = 2s;
 
 bool is_settled(const ReplicaStatus& status) {
   if (status.leader_id != status.replica_id) {
@@ -112,10 +114,12 @@ ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now, std::size_
 
 ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool includes_progress) {
   Reports reports;
-  for (auto entry = reported_statuses_.begin(); entry != reported_statuses_.end();) {
-    const auto& [volume_id, status] = *entry++;
-    collect_volume(volume_id, now, includes_progress && !status.is_complete && !status.is_corrupt,
-                   reports);
+  for (const VolumeId volume_id : host_.list_active_volumes(kMaxReportDelay)) {
+    if (const auto entry = reported_statuses_.find(volume_id); entry != reported_statuses_.end()) {
+      const ReplicaStatus& status = entry->second;
+      collect_volume(volume_id, now, includes_progress && !status.is_complete && !status.is_corrupt,
+                     reports);
+    }
   }
   return reports;
 }

@@ -143,7 +143,7 @@ void RootSession::send_request(const control::Envelope& envelope) {
     is_report_due_ = true;
     send_reports({});
   }
-  send_envelope(runtime_, connection_id_, envelope);
+  stream_.send_envelope(envelope);
 }
 
 void RootSession::log_search_failure() {
@@ -199,6 +199,7 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   }
   leader_path_ = path;
   connection_id_ = offered_id != kNoConnection ? offered_id : open_path(runtime_, path, *this);
+  stream_.reset_session(connection_id_);
   heartbeat_time_ = runtime_.get_time();
   unanswered_scan_count_ = 1;
   marker_.mark_segment(local_state_.get_view().feature_level());
@@ -228,12 +229,13 @@ void RootSession::send_previous_records(const control::Registration& registratio
       part_bytes += record->size();
       part.add_previous_records(std::move(*record));
     }
-    send_envelope(runtime_, connection_id_, envelope);
+    stream_.send_envelope(envelope);
   }
 }
 
 void RootSession::close_session() {
   runtime_.close(std::exchange(connection_id_, kNoConnection));
+  stream_.reset_session(kNoConnection);
   timers_.cancel(scan_timer_);
   timers_.cancel(prompt_timer_);
   path_monitor_.stop_probes();
@@ -287,17 +289,31 @@ void RootSession::handle_close(ConnectionId /*connection_id*/, CloseReason /*rea
 
 void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& frame) {
   std::optional<control::Envelope> envelope = parse_envelope(frame);
-  if (!envelope) {
-    return;
+  if (envelope && stream_.is_foreign(*envelope)) {
+    foreign_envelope_observer(envelope->stream_id(), frame.body);
+  } else if (envelope) {
+    stream_.receive_envelope(*envelope);
   }
+}
+
+void RootSession::update_relay() {
+  const control::ClusterView& view = local_state_.get_view();
+  if (!is_leader_busy() || view.node_count() < options_.tuning.min_relayed_node_count) {
+    stream_.suspend_relay();
+  } else if (stream_.may_start_relay()) {
+    stream_.start_relay(view, options_.node.address);
+  }
+}
+
+void RootSession::handle_envelope(control::Envelope& envelope) {
   stall_time_ = kNever;
-  if (envelope->has_leader_status()) {
-    busy_end_time_ = envelope->leader_status().is_busy()
+  if (envelope.has_leader_status()) {
+    busy_end_time_ = envelope.leader_status().is_busy()
                          ? runtime_.get_time() + ControlTuning::kLeaderStatusLifetime
                          : Time{};
   }
-  if (envelope->has_command()) {
-    const control::NodeCommand& command = envelope->command();
+  if (envelope.has_command()) {
+    const control::NodeCommand& command = envelope.command();
     // These answer a report. Other commands also arrive if only the path to the leader is broken.
     if (command.has_view() || command.body_case() == control::NodeCommand::BODY_NOT_SET) {
       unanswered_scan_count_ = 0;
@@ -307,7 +323,7 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
     execute_command(command);
   }
   if (is_accepted_) {
-    answer_observer(*envelope);
+    answer_observer(envelope);
   }
 }
 
@@ -523,6 +539,7 @@ void RootSession::run_scan() {
       !timers_.is_pending(reconnect_timer_)) {
     search_leader(generate_invitation_wait());
   }
+  update_relay();
   control::NodeReport report;
   if (now - heartbeat_time_ >= tuning.heartbeat_interval) {
     heartbeat_time_ = now;
@@ -565,7 +582,7 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   for (control::ReplicaReport& replica : replicas) {
     if (part.replicas_size() == kMaxReplicasPerReport) {
       part.set_has_more(true);
-      send_envelope(runtime_, connection_id_, envelope);
+      stream_.send_envelope(envelope);
       part.clear_registration();
       part.clear_replicas();
     }
@@ -580,7 +597,7 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   part.set_segment_feature_level(usage.feature_level);
   part.set_has_failed_creation(std::exchange(has_failed_creation_, false));
   part.set_refresh_id(is_full_scan_due_ ? 0 : refresh_id_);
-  send_envelope(runtime_, connection_id_, envelope);
+  stream_.send_envelope(envelope);
 }
 
 }  // namespace ramvol

@@ -11,6 +11,7 @@
 #include "node_agent/direct_path_monitor.h"
 #include "node_agent/local_access_table.h"
 #include "node_agent/local_state.h"
+#include "node_agent/relayed_stream.h"
 #include "node_agent/replica_reporter.h"
 #include "node_agent/segment_marker.h"
 
@@ -63,6 +64,8 @@ class RootSession final : private ConnectionHandler {
   std::function<void()> session_observer;
   // Gets each envelope of an accepted session, after its command is executed.
   std::function<void(control::Envelope&)> answer_observer;
+  // For the SessionRelay. Gets the stream id and the encoding of an envelope for another node.
+  std::function<void(std::uint64_t, Bytes)> foreign_envelope_observer;
   // Asks the root leader for a control::NodeDirectory, whose entries directory_observer then gets.
   // Returns false if the node has no session.
   bool request_directory(std::uint32_t known_digest);
@@ -85,6 +88,8 @@ class RootSession final : private ConnectionHandler {
   void log_search_failure();
   void log_warning(const std::string& message);
   void handle_leader(const Path& path);
+  void handle_envelope(control::Envelope& envelope);
+  void update_relay();
   void execute_command(const control::NodeCommand& command);
   void handle_rejection(const control::Rejection& rejection);
   void schedule_leadership_transfers();
@@ -109,6 +114,8 @@ class RootSession final : private ConnectionHandler {
   SegmentMarker marker_;
   DirectPathMonitor path_monitor_{runtime_, [this] { open_session({leader_path_.node_address}); }};
   LocalAccessTable access_table_{host_};
+  RelayedStream stream_{runtime_, options_.tuning.relay_count,
+                        std::bind_front(&RootSession::handle_envelope, this)};
 
   ConnectionId connection_id_{};
   Path leader_path_;

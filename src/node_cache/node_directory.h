@@ -31,6 +31,7 @@ class NodeDirectory {
   void run_when_loaded(const ReplicaNodes& nodes, std::function<void()> task);
   void check_timeout();
 
+  [[nodiscard]] std::uint32_t select_home_cell(VolumeId volume_id) const;
   // Returns the chunk's owner in this node's cell or in the volume's home cell, or null.
   [[nodiscard]] const NodeEntry* select_owner(const ChunkKey& key, CacheTier tier,
                                               NodePredicate is_excluded) const;
@@ -41,7 +42,6 @@ class NodeDirectory {
 
  private:
   [[nodiscard]] const NodeEntry* find_entry(Incarnation node) const;
-  [[nodiscard]] std::uint32_t select_home_cell(VolumeId volume_id) const;
   void run_waiting_tasks();
 
   Runtime& runtime_;

@@ -1,9 +1,11 @@
-// Parses the contents of /proc/PID/stat.
+// Reads and parses /proc/PID/stat.
 #pragma once
 
 #include <charconv>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace ramvol {
@@ -20,6 +22,10 @@ enum class StatField : std::uint8_t {
   kCpu = 39,
   kExitStatus = 52,
 };
+
+// Returns an empty string if the process or thread of `process_directory` is gone, also if it ends
+// during the call.
+std::string read_stat_file(const std::filesystem::path& process_directory);
 
 // Returns nothing if `text` ends before `field`.
 inline std::optional<std::int64_t> parse_stat_field(std::string_view text, StatField field) {

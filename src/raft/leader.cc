@@ -10,7 +10,9 @@ namespace ramvol {
 
 Leader::Leader(RaftState& state)
     : state_(state),
-      leadership_id_(state.context.get_generation_base() + ++state.context.leadership_count) {}
+      leadership_id_(state.context.get_generation_base() + ++state.context.leadership_count) {
+  state_.is_quorum_overdue = false;
+}
 
 bool Leader::can_append(std::size_t piece_count) const {
   const LogStore& log = state_.store.log;
@@ -289,15 +291,45 @@ void Leader::tick(bool is_heartbeat_due) {
   }
   // The followers of a restarted daemon wait this long for it to reconnect.
   const bool is_reconnecting = context.generation > 1 && now < 2 * context.tuning.election_timeout;
+  const auto has_quorum_within = [&](Duration timeout) {
+    return is_reconnecting || replicators_.has_quorum([&](const Replicator& replicator) {
+      return now - replicator.get_progress().response_time < timeout;
+    });
+  };
+  state_.is_quorum_overdue = !has_quorum_within(context.get_quorum_timeout());
   must_step_down_ |=
-      !is_reconnecting && !replicators_.has_quorum([&](const Replicator& replicator) {
-        return now - replicator.get_progress().response_time < context.get_quorum_timeout();
-      });
+      state_.is_quorum_overdue && !has_quorum_within(context.get_step_down_timeout());
 }
 
 bool Leader::is_quiet() const {
   return !transfer_.is_running() && !must_step_down_ && !stall_detector_.is_active() &&
          std::ranges::all_of(replicators_, &Replicator::is_quiet);
+}
+
+bool Leader::may_become_dormant() const {
+  const auto is_settled = [&](const Replicator& replicator) {
+    const Progress& progress = replicator.get_progress();
+    return replicator.is_steady() && !progress.has_time_gap &&
+           progress.match_index == state_.store.log.get_last_index() &&
+           state_.context.peers.is_ordered(progress.member.incarnation);
+  };
+  return is_serving() && is_quiet() && !gap_round_ && !state_.has_time_gap() &&
+         !state_.read_rounds.has_unconfirmed_round() &&
+         replicators_.begin() != replicators_.end() &&
+         is_target_reached(state_.get_configuration()) &&
+         std::ranges::all_of(replicators_, is_settled);
+}
+
+void Leader::set_response_times(Duration time) {
+  for (Replicator& replicator : replicators_) {
+    replicator.set_response_time(time);
+  }
+}
+
+void Leader::schedule_heartbeats() {
+  for (Replicator& replicator : replicators_) {
+    replicator.tick(/*is_heartbeat_due=*/true);
+  }
 }
 
 void Leader::advance_commit_index(LogIndex max_index) {

@@ -83,6 +83,12 @@ class Leader {
   // Returns whether nothing is due before the next heartbeat.
   [[nodiscard]] bool is_quiet() const;
 
+  // Returns whether all members are current voters, and only heartbeats are due.
+  [[nodiscard]] bool may_become_dormant() const;
+  // Overwrites the time of each member's latest response.
+  void set_response_times(Duration time);
+  void schedule_heartbeats();
+
   // True once a majority was silent for an election timeout, or an uncommitted payload is corrupt.
   [[nodiscard]] bool must_step_down() const { return must_step_down_; }
 

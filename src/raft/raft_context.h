@@ -10,6 +10,7 @@
 #include "link/link_table.h"
 #include "raft/backlog_gate.h"
 #include "raft/hedge_delay.h"
+#include "raft/node_heartbeats.h"
 
 namespace ramvol {
 
@@ -28,11 +29,11 @@ struct RaftContext {
   std::uint64_t election_count = 0;
   std::uint64_t leadership_count = 0;
   HedgeDelay hedge_delay{tuning};
-  Duration loss_report_time = Duration::min();  // Of any leader's latest kIsLossy, in running time.
   // The lowest node whose periodic heartbeat has arrived since the last poll.
   std::optional<Member> heartbeat_sender;
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   BacklogGate backlog_gate;
+  NodeHeartbeats node_heartbeats{runtime, peers, tuning};
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 
   void advance_running_clock(Time now) {
@@ -57,12 +58,19 @@ struct RaftContext {
   // deferred call times out 6.5 s after that, which must be within the failover bound.
   [[nodiscard]] Duration get_lossy_timeout() const { return 3 * tuning.election_timeout; }
 
-  // Returns how long a leader waits for a quorum before it steps down. A link whose input has just
-  // been cut also counts as lossy, but not as saturated.
+  // Returns how long a leader without answers from a quorum still answers the probes of clients,
+  // and resets its followers' election timers. A link whose input has just been cut also counts as
+  // lossy, but not as saturated.
   [[nodiscard]] Duration get_quorum_timeout() const {
     return flow.is_saturated() ? get_lossy_timeout()
            : flow.was_lossy()  ? tuning.election_timeout * 3 / 2
                                : tuning.election_timeout;
+  }
+
+  // Returns how long such a leader keeps its term. On a saturated link its followers wait for
+  // another get_lossy_timeout(), and an answer within that time avoids an election.
+  [[nodiscard]] Duration get_step_down_timeout() const {
+    return get_quorum_timeout() + (flow.is_saturated() ? get_lossy_timeout() : Duration::zero());
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.

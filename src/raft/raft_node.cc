@@ -16,6 +16,9 @@ constexpr Duration kCampaignStagger = 10ms;  // Between the voters that got the 
 }  // namespace
 
 RaftNode::RaftNode(RaftContext& context, ReplicaStore& store) : state_(context, store) {
+  if (state_.get_time_since_contact() < Duration::zero()) {  // The replica was dormant.
+    state_.store_contact_time(context.runtime.get_time());
+  }
   const ReplicaId leader_id = store.hard_state->leader_id;
   if (leader_id == state_.get_own_id()) {
     leader_.emplace(state_);
@@ -144,7 +147,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
       reset_election_timer();
       state_.record_contact();
       if (message.has_flag(RaftMessage::kIsLossy)) {
-        context.loss_report_time = context.get_running_time();
+        context.peers.forward_loss_warning(leader.incarnation);
         extend_timeout(context.get_lossy_timeout() - context.tuning.election_timeout);
       }
     }
@@ -249,6 +252,7 @@ void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& mess
 void RaftNode::observe_peer(RaftTerm term, GroupTime group_time) {
   state_.advance_group_time(group_time);
   if (term > state_.get_term()) {
+    end_dormancy();
     step_down(term);
   }
 }
@@ -257,9 +261,12 @@ void RaftNode::handle_message(Incarnation node, const RaftMessage& message, Byte
                               Bytes payload) {
   const Member sender = find_sender(node, message.sender_id);
   // A relayed append comes from a node other than its sender's, so the sender must be known.
-  if ((sender.incarnation != node) != message.has_flag(RaftMessage::kIsRelayed)) {
+  if ((sender.incarnation != node) != message.has_flag(RaftMessage::kIsRelayed) ||
+      is_late_idle_response(message)) {
     return;
   }
+  end_dormancy();
+  is_dormancy_offered_ = false;
   // The term of a pre-vote request, or of its grant, is only a proposal.
   if (message.type == RaftMessageType::kPreVoteRequest) {
     handle_pre_vote_request(sender, message);
@@ -298,6 +305,8 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
     if (auto& lowest = state_.context.heartbeat_sender; message.has_flag(RaftMessage::kIsIdle)) {
       lowest = std::ranges::min(lowest.value_or(sender), sender, {}, &Member::incarnation);
     }
+  } else if (type == RaftMessageType::kStartDormancy && follower_) {
+    is_dormancy_offered_ = true;
   } else if (type == RaftMessageType::kAppendResponse && leader_) {
     leader_->handle_append_response(message);
   } else if (type == RaftMessageType::kStartCopyLog && follower_) {
@@ -335,6 +344,7 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
 }
 
 void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
+  end_dormancy_with(node);
   if (leader_) {
     leader_->handle_link_event(node, event);
     return;
@@ -369,6 +379,9 @@ void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {
 }
 
 void RaftNode::tick(bool is_heartbeat_due) {
+  if (is_dormant()) {
+    return;
+  }
   if (leader_) {
     leader_->tick(is_heartbeat_due);
     if (leader_->must_step_down()) {
@@ -383,10 +396,9 @@ void RaftNode::tick(bool is_heartbeat_due) {
   }
   const RaftContext& context = state_.context;
   const Duration now = context.get_running_time();
-  // A sudden cap can drop all warnings of one leader, but hardly those of its whole machine.
+  // A sudden cap can drop all warnings to some nodes, but hardly those to a whole cell.
   if (now >= election_deadline_ && follower_ && candidacy_ == Candidacy::kNone &&
-      fast_campaign_count_ == 0 && !has_extended_timeout_ &&
-      now - context.tuning.flow.loss_memory < context.loss_report_time) {
+      fast_campaign_count_ == 0 && !has_extended_timeout_ && context.peers.has_loss_warning()) {
     extend_timeout(state_.context.tuning.election_timeout);
   }
   if (now >= election_deadline_ && can_campaign()) {

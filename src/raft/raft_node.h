@@ -5,6 +5,8 @@
 // calls send_messages(), so that one pass answers a whole batch of events.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
 
@@ -18,6 +20,9 @@ class RaftNode {
  public:
   // Resumes the role that the store records.
   RaftNode(RaftContext& context, ReplicaStore& store);
+  RaftNode(const RaftNode&) = delete;
+  RaftNode& operator=(const RaftNode&) = delete;
+  ~RaftNode();
 
   RaftState& get_state() { return state_; }
   [[nodiscard]] const RaftState& get_state() const { return state_; }
@@ -50,6 +55,14 @@ class RaftNode {
   // Returns false if a full link held entries back, so that it should be called again.
   bool send_messages(bool is_memory_short);
 
+  // In dormancy.cc. A dormant replica needs no ticks. Messages and link events end its dormancy.
+  [[nodiscard]] bool is_dormant() const { return !dormant_peers_.empty(); }
+  // Call it after send_messages(). `is_idle` says whether the volume has no work for this replica.
+  void update_dormancy(bool is_idle);
+  void end_dormancy();
+  // Does so only if the dormancy depends on the heartbeats of `node`.
+  void end_dormancy_with(Incarnation node);
+
  private:
   enum class Candidacy : std::uint8_t { kNone, kPreVote, kVote };
 
@@ -72,6 +85,10 @@ class RaftNode {
   void handle_current_message(const Member& sender, const RaftMessage& message, Bytes trailer,
                               Bytes payload);
 
+  void start_dormancy();
+  void broadcast_message(RaftMessageType type) const;
+  [[nodiscard]] bool is_late_idle_response(const RaftMessage& message) const;
+
   RaftState state_;
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
@@ -86,6 +103,10 @@ class RaftNode {
   int fast_campaign_count_ = 0;        // Left after the leader's anchor refused a connection.
   bool has_extended_timeout_ = false;  // For a closed link, since the leader was last reported.
   LogIndex leader_base_index_ = 0;
+
+  absl::InlinedVector<Incarnation, 2> dormant_peers_;  // That it has added to NodeHeartbeats.
+  Duration dormancy_end_time_{};
+  bool is_dormancy_offered_ = false;  // By the leader's latest message.
 };
 
 }  // namespace ramvol

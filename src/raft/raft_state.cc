@@ -89,9 +89,13 @@ void RaftState::record_contact() {
     if (is_contact_overdue()) {
       record_time_gap();
     }
-    store.hard_state.update([&](HardState& state) { state.last_contact_time = now; });
-    store.commit();
+    store_contact_time(now);
   }
+}
+
+void RaftState::store_contact_time(Time time) {
+  store.hard_state.update([&](HardState& state) { state.last_contact_time = time; });
+  store.commit();
 }
 
 Duration RaftState::get_time_since_contact() const {

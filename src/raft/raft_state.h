@@ -44,6 +44,8 @@ class RaftState {
 
   void store_election_state(RaftTerm term, ReplicaId voted_for, ReplicaId leader_id);
   void record_contact();  // See HardState::last_contact_time.
+  // Records no time gap. The time of a dormant replica is in the future.
+  void store_contact_time(Time time);
   [[nodiscard]] Duration get_time_since_contact() const;
 
   // Reads the clock on every call: a stamp must not predate a pause of this daemon.
@@ -84,6 +86,7 @@ class RaftState {
   RaftContext& context;
   ReplicaStore& store;
   ReadRounds read_rounds;
+  bool is_quorum_overdue = false;             // Of a leader. See get_quorum_timeout().
   std::optional<GroupTime> gap_free_time;     // When this leader last found a quorum without a gap.
   Duration min_resignation_time{};            // In running time. See LeadershipTransfer.
   Duration min_uncertain_resignation_time{};  // If the responsive followers are no quorum.

@@ -189,7 +189,8 @@ RaftMessage Replicator::create_append(const Append& append) const {
   message.set_body(append);
   message.read_round = state_->read_rounds.get_started_round();
   // Followers keep waiting only for a leader that can still commit.
-  if (state_->get_time_since_contact() < context.get_quorum_timeout()) {
+  if (!state_->is_quorum_overdue &&
+      state_->get_time_since_contact() < context.get_quorum_timeout()) {
     message.flags = RaftMessage::kHasQuorum;
   }
   message.flags |= state_->store.is_complete() ? RaftMessage::kIsComplete : 0;

@@ -51,6 +51,7 @@ class Replicator {
   void record_renewal(RenewalVersion version) {
     progress_.renewal_version = std::max(progress_.renewal_version, version);
   }
+  void set_response_time(Duration time) { progress_.response_time = time; }
   void handle_link_event(LinkEvent event);
   void handle_relay_refusal() { relay_.suspend(state_->context.get_running_time()); }
   void tick(bool is_heartbeat_due);

@@ -1,3 +1,5 @@
+#include <fcntl.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -46,6 +48,16 @@ std::size_t compute_max_descriptors_in_flight() {
   return std::min<std::size_t>(limit.rlim_cur / 2, TransportOptions().max_descriptors_in_flight);
 }
 
+// A thread encrypts and sends about 2 GB/s, and the event loop can hand out twice that.
+std::size_t compute_io_thread_count() {
+  constexpr int kMaxThreadCount = 3;
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) {
+    return kMaxThreadCount;  // The machine has more CPUs than a cpu_set_t holds.
+  }
+  return std::min(CPU_COUNT(&cpus) / 2, kMaxThreadCount);
+}
+
 void raise_soft_limits() {
   for (const auto resource : {RLIMIT_NOFILE, RLIMIT_MEMLOCK}) {
     rlimit limit{};
@@ -53,6 +65,16 @@ void raise_soft_limits() {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(resource, &limit);
   }
+}
+
+// Once the process has a second thread, each growth of its descriptor table blocks the event loop
+// for an RCU grace period, of 30 ms or more. The table never shrinks, and this one takes 130 KiB.
+void grow_descriptor_table() {
+  constexpr rlim_t kDescriptorCount = 16384;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const FileDescriptor last_descriptor(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kDescriptorCount) - 1));
 }
 
 Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, AddressSpaceHolder& holder,
@@ -64,6 +86,7 @@ Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, Address
        .ring_reclaimer = &holder,
        .max_descriptors_in_flight = max_descriptors_in_flight,
        .tls_policy = *tls_policy,
+       .offload = {.max_thread_count = compute_io_thread_count()},
        .warning_handler = [](const std::string& message) { spdlog::warn("{}", message); }});
   RAMVOL_RETURN_IF_ERROR(loop);
   (*loop)->add_listener(std::move(start.tcp_listener), start.parameters.node.address);
@@ -78,6 +101,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   configure_logging("daemon");
   const std::size_t max_descriptors_in_flight = compute_max_descriptors_in_flight();
   raise_soft_limits();
+  grow_descriptor_table();
   raise_oom_score().or_else([](const Error& error) { spdlog::warn("{}", error.message); });
   Result<DaemonStart> start = anchor.wait_for_start();
   RAMVOL_RETURN_IF_ERROR(start);

@@ -18,7 +18,8 @@ bool is_mutation(const control::Request& request) {
          request.has_remove_unknown_nodes() || request.has_release_names() ||
          request.has_create_tenant() || request.has_update_tenant() ||
          request.has_delete_tenant_id() || request.has_revoke_token_id() ||
-         request.has_rotate_secret() || request.has_create_output() || request.has_publish_output();
+         request.has_rotate_secret() || request.has_create_output() ||
+         request.has_publish_output() || request.has_mark_full_version();
 }
 
 // Tells the leader that an earlier attempt may have taken effect, after `first_sequence`.

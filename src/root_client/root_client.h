@@ -66,6 +66,7 @@ struct CloneCacheOptions {
   Duration ttl{};  // Of the clone. It must leave time to publish across a failover of the root.
   std::string near_node;
   std::vector<Address> near_addresses;
+  control::CacheJobKind job_kind = control::JOB_UNKNOWN;
 };
 
 struct CreateOutputOptions {
@@ -147,6 +148,12 @@ class RootClient : public VolumeLocator {
   void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                      Callback<void> callback);
 
+  // The same with all fields of the request.
+  void publish_version(const control::PublishCacheRequest& publication, Callback<void> callback);
+  // Waits some seconds for the lock of `key`, and then fails with kBusy. A repetition keeps the
+  // position in the queue, or renews the lock. See docs/design/cache-merges.md.
+  void acquire_merge_lock(const std::string& key, VolumeId clone_id, Callback<void> callback);
+
   // Creates an empty private volume with a generated name. See docs/design/private-volumes.md.
   void create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
 
@@ -156,9 +163,8 @@ class RootClient : public VolumeLocator {
   void publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
                       Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);
-  // Fails with kAlreadyExists if `key` was published after the creation of `clone_id`. Needs
-  // kPrivateVolumeFeatureLevel, since an earlier root ignores that condition.
-  void delete_restored_version(const std::string& key, VolumeId clone_id, Callback<void> callback);
+  // See controller/catalog/full_versions.h.
+  void mark_full_version(const control::MarkFullVersionRequest& mark, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);
 

@@ -33,13 +33,13 @@ PageId PageAllocator::allocate_page(SlotIndex owner) {
   }
   const std::uint64_t page =
       state_.free_head < reusable_tail_
-          ? get_value(ring[segment_.modify(state_.free_head)++ % ring.size()])
-          : segment_.modify(state_.first_unused_page)++;
+          ? get_value(ring[segment_.modify_counter(state_.free_head)++ % ring.size()])
+          : segment_.modify_counter(state_.first_unused_page)++;
   RAMVOL_CHECK(page >= segment_.get_first_page() && page < segment_.get_end_page() &&
                    segment_.get_descriptors()[page] == 0,
                "page={} is not a free page", page);
   segment_.modify(segment_.get_descriptors()[page]) = owner << kOwnerShift | 1;
-  ++segment_.modify(segment_.get_regions().slots[owner].page_count);
+  ++segment_.modify_counter(segment_.get_regions().slots[owner].page_count);
   return PageId{static_cast<std::uint32_t>(page)};
 }
 
@@ -54,11 +54,11 @@ void PageAllocator::remove_reference(PageId page_id) {
   if ((--descriptor & kReferenceMask) != 0) {
     return;
   }
-  --segment_.modify(segment_.get_regions().slots[descriptor >> kOwnerShift].page_count);
+  --segment_.modify_counter(segment_.get_regions().slots[descriptor >> kOwnerShift].page_count);
   descriptor = 0;
   const auto ring = segment_.get_free_ring();
   segment_.get_unpublished(ring[state_.free_tail % ring.size()]) = page_id;
-  ++segment_.modify(state_.free_tail);
+  ++segment_.modify_counter(state_.free_tail);
 }
 
 int PageAllocator::get_reference_count(PageId page_id, SlotIndex owner) const {

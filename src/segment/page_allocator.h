@@ -25,7 +25,14 @@ class PageAllocator {
   [[nodiscard]] std::uint64_t get_allocated_count() const;
 
   // Call only when no transaction is open and no send refers to a page.
-  void recycle_freed_pages() { reusable_tail_ = state_.free_tail; }
+  void recycle_freed_pages() { recycle_freed_pages(get_freed_count()); }
+  // The same for the pages that were free when get_freed_count() returned `freed_count`.
+  void recycle_freed_pages(std::uint64_t freed_count) {
+    reusable_tail_ = std::max(reusable_tail_, freed_count);
+  }
+  // Returns how many times a page of this segment has been freed.
+  [[nodiscard]] std::uint64_t get_freed_count() const { return state_.free_tail; }
+  [[nodiscard]] bool has_unrecycled_pages() const { return reusable_tail_ < state_.free_tail; }
 
   // Returns a page with one reference and arbitrary contents. One must be available.
   PageId allocate_page(SlotIndex owner);

@@ -60,6 +60,14 @@ class Segment {
     return modify(std::span(&target, 1))[0];
   }
 
+  // The same for a word of the header or of a table that a transaction changes once for each page.
+  // Only the first change needs an undo record.
+  std::uint64_t& modify_counter(const std::uint64_t& counter) {
+    return table_checksum_->is_word_changing(get_record_bytes(counter).data() - memory_.data())
+               ? get_unpublished(counter)
+               : modify(counter);
+  }
+
   // For bytes that no committed state refers to, such as a page allocated in this transaction.
   template <typename T>
   std::span<T> get_unpublished(std::span<const T> target) {

@@ -57,6 +57,10 @@ void TableChecksum::begin_table_change(std::size_t offset, std::size_t size) {
   }
 }
 
+bool TableChecksum::is_word_changing(std::size_t offset) const {
+  return is_changing_[get_word_index(offset)];
+}
+
 bool TableChecksum::apply_changes() {
   const std::uint64_t previous_checksum = checksum_;
   for (const std::size_t offset : changing_offsets_) {

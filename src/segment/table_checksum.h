@@ -25,6 +25,9 @@ class TableChecksum {
     }
   }
 
+  // Returns whether begin_change() has covered the word at `offset` since apply_changes().
+  [[nodiscard]] bool is_word_changing(std::size_t offset) const;
+
   // Adds the changes since the previous call. Returns whether the checksum has changed.
   bool apply_changes();
 

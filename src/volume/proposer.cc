@@ -6,6 +6,7 @@
 #include "raft/latest_renewal.h"
 #include "volume/fencing/attachment.h"
 #include "volume/quota.h"
+#include "wire/replacement_marker.h"
 
 namespace ramvol {
 namespace {
@@ -113,10 +114,20 @@ void Proposer::propose_lapse() {
   }
 }
 
+// A restart only makes it wait again. See kReplacedVolumeTtl.
+bool Proposer::is_replacement_recent() {
+  if (store_.identity->parameters.ttl != kReplacedVolumeTtl) {
+    return false;
+  }
+  const Duration running_time = context_.raft.get_running_time();
+  replacement_time_ = replacement_time_.value_or(running_time);
+  return running_time - *replacement_time_ < kReplacedVolumeTtl;
+}
+
 void Proposer::propose_retirement() {
   Leader* leader = raft_.get_leader();
   const VolumeState& state = store_.get_volume_state();
-  if (leader == nullptr || state.is_retired != 0 ||
+  if (leader == nullptr || state.is_retired != 0 || is_replacement_recent() ||
       awaits_publication(store_.identity->parameters, state) ||
       !is_ttl_over(state, store_.identity->parameters.ttl, raft_.get_state().get_group_time())) {
     retirement_round_.reset();

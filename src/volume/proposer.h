@@ -85,6 +85,7 @@ class Proposer {
   [[nodiscard]] bool can_queue_write(const Proposal& proposal) const;
   void propose_write(const Proposal& proposal);
   bool append_proposal(Proposal proposal);
+  [[nodiscard]] bool is_replacement_recent();
   [[nodiscard]] bool is_throttled(const Proposal& proposal) const;
   bool queue_write(const Proposal& proposal);
   void pop_waiting_write();
@@ -98,6 +99,8 @@ class Proposer {
   ReaderService& readers_;
   std::uint64_t leadership_id_ = 0;
   std::optional<std::uint64_t> retirement_round_;  // The first read round after the ttl's end.
+  // The running time at which this replica, as the leader, first had kReplacedVolumeTtl.
+  std::optional<Duration> replacement_time_;
   // The highest (writer_term, sequence) that this leadership has appended or queued.
   std::pair<WriterTerm, std::uint64_t> last_proposed_write_;
   std::pair<std::uint64_t, WriterTerm> appended_lapse_;  // The latest, and its leadership.

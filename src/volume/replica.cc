@@ -41,6 +41,10 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
 
 void Replica::handle_request(const Requester& requester, const ClientRequest& request,
                              Bytes trailer, Bytes payload) {
+  record_activity();
+  if (requester.connection_id != kNoConnection) {
+    context_.write_admission.record_request(store_.tenant_id, activity_time_);
+  }
   if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
     return handle_layer_request(requester, request, trailer);
   }
@@ -64,6 +68,9 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   switch (request.type) {
     case RequestType::kProbe:
       if (Leader* leader = raft_.get_leader(); leader != nullptr) {
+        if (raft_.get_state().is_quorum_overdue) {
+          return;  // An answer could defer the client's timeout.
+        }
         leader->record_waiting_write(Duration(static_cast<Duration::rep>(request.argument)));
       }
       return responder_.send_response(requester, Verdict::kOk);
@@ -261,6 +268,7 @@ void Replica::handle_salvage(const Requester& requester, const ClientRequest& re
 }
 
 void Replica::update_parameters(const VolumeParameters& parameters) {
+  record_activity();
   if (store_.identity->parameters.is_unpublished_output() && !parameters.is_unpublished_output()) {
     raft_.get_state().restart_local_ttl();  // The ttl of an output counts from its publication.
   }
@@ -318,7 +326,26 @@ bool Replica::process() {
     context_.raft.runtime.request_poll();
     is_blocked = true;
   }
+  raft_.update_dormancy(!is_blocked && is_idle());
   return is_blocked;
+}
+
+void Replica::record_activity() {
+  activity_time_ = context_.raft.get_running_time();
+  raft_.end_dormancy();
+}
+
+// Only the ticks end an attachment or a ttl, and repeat the requests of a repair.
+bool Replica::is_idle() const {
+  if (context_.raft.get_running_time() - activity_time_ < context_.raft.tuning.dormancy_delay) {
+    return false;
+  }
+  const VolumeState& state = store_.get_volume_state();
+  return store_.identity->parameters.ttl == Duration::zero() && state.awaits_lapse == 0 &&
+         (state.renewal_index == 0 ||
+          raft_.get_state().get_group_time() >= get_attachment_expiry_time(store_)) &&
+         store_.is_complete() && store_.log.get_base_index() == store_.log.get_last_index() &&
+         !page_guard_.has_repairs() && !is_root_volume(store_.identity->volume_id);
 }
 
 bool Replica::apply_committed_entries() {
@@ -335,6 +362,7 @@ bool Replica::apply_committed_entries() {
       return true;
     }
     const Verdict verdict = apply_next_entry(store_, page_guard_);
+    activity_time_ = context_.raft.get_running_time();
     page_guard_.install_pending_repairs();
     if (entry.header.kind == EntryKind::kWrite) {
       context_.record_applied_write(entry.page_ids.size());

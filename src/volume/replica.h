@@ -73,6 +73,9 @@ class Replica {
 
   // Returns whether a committed entry is waiting for a free page.
   bool apply_committed_entries();
+  // Ends the replica's dormancy, and postpones the next.
+  void record_activity();
+  [[nodiscard]] bool is_idle() const;
   void release_log();
   void load_usage_record();
 
@@ -92,6 +95,7 @@ class Replica {
   LogIndex usage_record_index_ = 0;  // The last write that it reflects.
   CopyTarget copy_target_;
   DelayedCallFilter delayed_call_filter_;
+  Duration activity_time_ = context_.raft.get_running_time();
   bool is_quorum_waiting_ = false;  // As of the latest heartbeat.
 };
 

@@ -136,6 +136,9 @@ class ReplicaHost {
   virtual void update_label(VolumeId volume_id, std::string_view label) = 0;
 
   [[nodiscard]] virtual std::vector<VolumeId> list_volumes() const = 0;
+  // Leaves out the replicas that have been dormant for `duration`, whose status has not changed in
+  // that time.
+  [[nodiscard]] virtual std::vector<VolumeId> list_active_volumes(Duration duration) const = 0;
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(VolumeId volume_id) const = 0;
   [[nodiscard]] virtual std::optional<ReplicaUsage> get_usage(VolumeId volume_id) const = 0;
 

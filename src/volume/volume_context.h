@@ -11,6 +11,7 @@
 #include "raft/leader.h"
 #include "raft/raft_context.h"
 #include "segment/page_allocator.h"
+#include "volume/copy/copy_chunk_sizer.h"
 #include "volume/counters.h"
 #include "volume/write_admission.h"
 #include "wire/client_messages.h"
@@ -45,6 +46,7 @@ struct VolumeContext {
   WriteAdmissionSet write_admission{raft.runtime, raft.flow, raft.tuning.flow.admission_window};
   std::uint64_t copy_request_count = 0;
   std::deque<VolumeId> waiting_copy_targets;  // Each waits for its turn to request a chunk.
+  CopyChunkSizer copy_chunk_sizer;
   std::uint64_t applied_write_count = 0;
   double mean_write_pages = 0;  // A moving average over the applied writes.
 

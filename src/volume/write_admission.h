@@ -7,15 +7,24 @@
 
 #include "link/delay_window.h"
 #include "link/flow_controller.h"
+#include "volume/queue_limit.h"
 
 namespace ramvol {
+
+// Names a window of a WriteAdmissionSet. The node's own has neither field.
+struct AdmissionKey {
+  Incarnation follower;
+  std::optional<TenantId> tenant_id;
+
+  auto operator<=>(const AdmissionKey&) const = default;
+};
 
 class WriteAdmission {
  public:
   struct Ticket {
     std::uint64_t payload_bytes = 0;
     std::uint64_t admitted_bytes = 0;  // Of the window, up to this write.
-    Incarnation follower;              // Of the window. See WriteAdmissionSet.
+    AdmissionKey key;
   };
 
   WriteAdmission(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
@@ -32,9 +41,12 @@ class WriteAdmission {
     return issue_ticket(payload_bytes);
   }
 
-  [[nodiscard]] WriteAdmission create_empty_copy() const {
+  [[nodiscard]] WriteAdmission create_empty_copy(bool limits_queue) const {
     WriteAdmission copy(runtime_, flow_, tuning_);
     copy.limit_bytes_ = limit_bytes_;
+    if (limits_queue) {
+      copy.queue_limit_.emplace();
+    }
     return copy;
   }
 
@@ -46,6 +58,10 @@ class WriteAdmission {
   void return_ticket(Ticket& ticket, std::optional<Duration> commit_time) {
     if (commit_time && ticket.payload_bytes > 0) {
       limit_bytes_ = adapt_window(tuning_, limit_bytes_, ticket.admitted_bytes, *commit_time);
+      if (queue_limit_) {
+        queue_limit_->record_commit(ticket.admitted_bytes - ticket.payload_bytes,
+                                    ticket.payload_bytes, *commit_time, runtime_.get_time());
+      }
     }
     admitted_bytes_ -= std::exchange(ticket.payload_bytes, 0);
   }
@@ -64,6 +80,7 @@ class WriteAdmission {
   // quorum keeps its pages for as long as the volume exists, so it must leave room for others.
   [[nodiscard]] bool has_space() const {
     return admitted_bytes_ < limit_bytes_ && admitted_bytes_ <= spare_bytes_ / 2 &&
+           (!queue_limit_ || admitted_bytes_ < queue_limit_->get_limit_bytes()) &&
            (!flow_.is_congested() || admitted_bytes_ < 2 * flow_.get_limit_bytes());
   }
 
@@ -73,11 +90,13 @@ class WriteAdmission {
   std::uint64_t limit_bytes_;
   std::uint64_t admitted_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
+  std::optional<QueueLimit> queue_limit_;
   FairQueue flows_{FlowTuning::kTurnSlackBytes};
 };
 
 // The groups that can commit only through one follower share a window of that follower, so that its
-// slow link does not hold up the other groups. Those share the node's window.
+// slow link does not hold up the other groups. Those share the node's window, unless several
+// tenants use the node: then each tenant has its own, with a QueueLimit.
 class WriteAdmissionSet {
  public:
   using Ticket = WriteAdmission::Ticket;
@@ -85,54 +104,71 @@ class WriteAdmissionSet {
   WriteAdmissionSet(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
       : flow_(flow), node_window_(runtime, flow, tuning) {}
 
+  // Call it for each request of a client. `now` is the running time.
+  void record_request(TenantId tenant_id, Duration now) {
+    constexpr Duration kContentionTime = 1min;
+    if (std::exchange(last_tenant_id_, tenant_id).value_or(tenant_id) != tenant_id) {
+      contention_end_time_ = last_request_time_ + kContentionTime;
+    }
+    last_request_time_ = now;
+  }
+
   // `follower` is none for the node's window, which alone applies while the node's own link is
   // full.
   std::optional<Ticket> admit_write(Flow& flow, Incarnation follower, std::uint64_t payload_bytes,
                                     std::uint64_t spare_bytes) {
-    if (flow_.is_congested()) {
-      follower = {};
+    AdmissionKey key;
+    if (!flow_.is_congested()) {
+      key.follower = follower;
+      if (follower == Incarnation{} && last_request_time_ < contention_end_time_) {
+        key.tenant_id = flow.tenant_id;
+      }
     }
-    auto ticket = get_window(follower).admit_write(flow, payload_bytes, spare_bytes);
+    auto ticket = get_window(key).admit_write(flow, payload_bytes, spare_bytes);
     if (ticket) {
-      ticket->follower = follower;
+      ticket->key = key;
     }
     return ticket;
   }
 
   void return_ticket(Ticket& ticket, std::optional<Duration> commit_time) {
     if (ticket.payload_bytes > 0) {
-      get_window(ticket.follower).return_ticket(ticket, commit_time);
+      get_window(ticket.key).return_ticket(ticket, commit_time);
     }
   }
 
   // For a write whose group has lost a follower since its admission.
   void move_ticket(Ticket& ticket, Incarnation follower) {
     if (const std::uint64_t payload_bytes = ticket.payload_bytes;
-        payload_bytes > 0 && ticket.follower != follower && !flow_.is_congested()) {
+        payload_bytes > 0 && ticket.key.follower != follower && !flow_.is_congested()) {
       return_ticket(ticket, std::nullopt);
-      ticket = get_window(follower).issue_ticket(payload_bytes);
-      ticket.follower = follower;
+      ticket = get_window({follower}).issue_ticket(payload_bytes);
+      ticket.key = {follower};
     }
   }
 
   void finish_poll() {
     node_window_.finish_poll();
-    for (auto window = follower_windows_.begin(); window != follower_windows_.end();) {
-      window = window->second.finish_poll() ? std::next(window) : follower_windows_.erase(window);
+    for (auto window = other_windows_.begin(); window != other_windows_.end();) {
+      window = window->second.finish_poll() ? std::next(window) : other_windows_.erase(window);
     }
   }
 
  private:
-  WriteAdmission& get_window(Incarnation follower) {
-    return follower == Incarnation{}
+  WriteAdmission& get_window(const AdmissionKey& key) {
+    return key == AdmissionKey{}
                ? node_window_
-               : follower_windows_.try_emplace(follower, node_window_.create_empty_copy())
+               : other_windows_
+                     .try_emplace(key, node_window_.create_empty_copy(key.tenant_id.has_value()))
                      .first->second;
   }
 
   const FlowController& flow_;
   WriteAdmission node_window_;
-  std::map<Incarnation, WriteAdmission> follower_windows_;  // Only while they are in use.
+  std::map<AdmissionKey, WriteAdmission> other_windows_;  // Only while they are in use.
+  std::optional<TenantId> last_tenant_id_;
+  Duration last_request_time_{};
+  Duration contention_end_time_{};
 };
 
 }  // namespace ramvol

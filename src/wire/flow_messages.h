@@ -29,6 +29,8 @@ struct FlowStatus {
   static constexpr std::uint16_t kIsPing = 1;  // Asks for a status with kIsPong.
   static constexpr std::uint16_t kIsPong = 2;
   static constexpr std::uint16_t kIsSaturated = 4;  // The link of this frame's sender is.
+  // A leader on another node has just warned this frame's sender that its link drops packets.
+  static constexpr std::uint16_t kHasLossyPeer = 8;
 
   std::uint64_t sent_bytes = 0;      // Before this frame.
   std::uint64_t received_bytes = 0;  // The sent_bytes of the latest status from the other end.

@@ -55,6 +55,10 @@ enum class RaftMessageType : std::uint16_t {
   // Append, of a committed entry, followed by the Configuration at that entry. It needs
   // kCopyLogFeatureLevel, and is answered like an append.
   kStartCopyLog = 16,
+  // These three need kDormantGroupFeatureLevel. See docs/design/dormant-groups.md.
+  kStartDormancy = 17,  // From the leader, which sends no further heartbeat.
+  kEndDormancy = 18,    // To all members.
+  kNodeHeartbeat = 19,  // For all dormant groups of two nodes. It has no other field.
 };
 
 struct VoteRequest {
@@ -175,7 +179,7 @@ struct RelayTarget {
 struct CopyRequest {
   VolumeId volume_id{};
   ReplicaId source_id{};
-  std::uint32_t is_urgent = 0;                // The target is a voter, so the chunk is not paced.
+  std::uint32_t is_urgent = 0;                // Not a learner's first pass, so it is not paced.
   std::uint32_t max_page_count = UINT32_MAX;  // The source applies its own limit too.
   // The max_page_count of a pending request from first_key, or 0. The chunk follows that one's.
   std::uint32_t skipped_page_count = 0;

@@ -311,7 +311,7 @@ TEST_F(CheckerTest, RejectsLateTakeoverUnlessNodeFailedMeanwhile) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, AttributesLateTakeoverOnlyToAMountReaderThatHasJustStopped) {
+TEST_F(CheckerTest, AttributesLateTakeoverToAMountReaderOnlyIfItHasJustStopped) {
   add_event(EventKind::kKill, 5, 5, "first");
   add_attach("second", 5, 14);
   add_write("second", 14, 16, {{0, 14}});
@@ -321,6 +321,16 @@ TEST_F(CheckerTest, AttributesLateTakeoverOnlyToAMountReaderThatHasJustStopped) 
   add_event(EventKind::kPause, 13, 20, "mount.reader");
   EXPECT_THAT(get_violated_rules(), ElementsAre("late_takeover"));
   events_.back().start_time = 14 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("takeover_behind_reader"));
+}
+
+TEST_F(CheckerTest, AttributesLateTakeoverToAnyLeasedReaderThatHasJustStopped) {
+  add_event(EventKind::kKill, 5, 5, "first");
+  add_attach("second", 5, 14);
+  add_write("second", 14, 16, {{0, 14}});
+  add_read(40, 41, {{0, 14}});
+  add_record("api.reader.lease-reads", OperationKind::kRead, 5, 6, {{0, 3}});
+  add_event(EventKind::kKill, 14, 14, "api.reader.lease-reads");
   EXPECT_THAT(get_violated_rules(), ElementsAre("takeover_behind_reader"));
 }
 

@@ -76,13 +76,22 @@ def can_use_kvm() -> bool:
     return bool(has_virtualization) and os.access("/dev/kvm", os.R_OK | os.W_OK)
 
 
+def get_tsc_parameter() -> str:
+    """An emulated CPU has the TSC of an x86 host, whose `bogomips` is twice its rate in MHz.
+
+    A guest that is preempted while it measures that rate can get a clock that is 13 times too fast.
+    """
+    match = re.search(r"^bogomips\s*: (\S+)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
+    return f"tsc_early_khz={float(match[1]) * 500:.0f}" if match else ""
+
+
 def get_cpu_options() -> list[str]:
     if can_use_kvm():
         return ["-accel", "kvm", "-cpu", "host", "-append", KERNEL_COMMAND_LINE]
     # Without AVX, which QEMU emulates slowly. With randomized addresses, it would translate the
     # code of each new process again.
     command_line = f"{KERNEL_COMMAND_LINE} norandmaps init_on_alloc=0 tsc=reliable ramvol.emulated"
-    return ["-accel", "tcg", "-cpu", "Westmere", "-append", command_line]
+    return ["-accel", "tcg", "-cpu", "Westmere", "-append", f"{command_line} {get_tsc_parameter()}"]
 
 
 def write_parameters(path: Path, guest: Guest, arguments: argparse.Namespace) -> None:

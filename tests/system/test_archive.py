@@ -12,6 +12,7 @@ import pytest
 
 from harness.files import MIB
 from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
 from harness.programs import assert_error, run_command
 from harness.sample_tree import create_sample_tree, describe_exact_tree
 from harness.waiting import wait_until
@@ -68,6 +69,16 @@ def test_import_and_export_keep_the_tree_exactly(cluster, tmp_path, sample, noun
     assert cluster.get_volume_info("tree")["sealed"] == bool(options)
     with mount_volume(cluster, "tree", *(["--read-only"] if options else [])) as mount:
         assert describe_exact_tree(mount.path) == expected_tree
+
+
+@mark_known_issue("the damaged stream equals a valid one without its last member")
+def test_archive_of_gnu_tar_with_a_zeroed_last_header_imports_nothing(cluster, tmp_path):
+    for name in "ab":
+        (tmp_path / name).touch()
+    archive = run_command("tar", "-c", "--format=gnu", "-C", tmp_path, "a", "b").stdout
+    damaged_archive = archive[:512] + bytes(512) + archive[1024:]
+    arguments = ("volume", "import", "tree", "--size", "1MiB")
+    assert_error(cluster.run(*arguments, input=damaged_archive, check=False), "invalid_argument")
 
 
 def test_bad_archive_imports_nothing(cluster, tmp_path):

@@ -15,6 +15,12 @@ from harness.leftovers import list_accounting_errors, list_unreferenced_names
 SECOND = 1_000_000_000
 MIB = 1 << 20
 SKIP_WARNING = "warning: cache key=main is skipped"
+STALL_WARNING = "warning: cache key=main has stalled for 1.1s of the job's 2s, because ...\n"
+LOCAL_WARNING = "warning: key=main is an empty local directory in this job"
+DELETION_WARNING = (
+    "warning: key=main may still have its previous version: not_found: cache key=main was deleted "
+    "after this job had started\n"
+)
 
 
 def make_job(number, version=None, published=True, restored_key="main", **fields):
@@ -32,7 +38,7 @@ def make_job(number, version=None, published=True, restored_key="main", **fields
 
 
 def make_deletion(number, exit_code=0):
-    time = 100 * number * SECOND
+    time = round(100 * number) * SECOND
     return {"name": f"delete.host.{number}", "keys": ["main"], "invoke_time": time,
             "completion_time": time + SECOND, "exit_code": exit_code}
 
@@ -42,12 +48,22 @@ def make_event(kind, start_seconds, end_seconds):
 
 
 KILLED_JOB = make_job(2, 1, exit_code=-9, result=None)
+REFUSED_JOB = make_job(2, 1, False, stderr=DELETION_WARNING)
 KILL, LONG_PAUSE = make_event("kill", 245, 245), make_event("pause", 210, 222)
+OUTAGE = make_event("no_quorum", 195, 210)
 CASES = [
     (None, [make_job(2, 1), make_deletion(3), make_deletion(4, 3), make_job(5)], []),
     (None, [KILLED_JOB, make_job(3, 1), make_job(4, 2)], [KILL]),
     (None, [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 190, 199)]),
     (None, [make_job(2, 1, False, exit_code=5), make_job(3, 1)], [LONG_PAUSE]),
+    (None, [REFUSED_JOB, make_deletion(2.2), make_job(3)], []),
+    (None, [make_job(2, 1, stderr=STALL_WARNING)], [make_event("fault", 200, 250)]),
+    (None, [{**REFUSED_JOB, "stderr": DELETION_WARNING + STALL_WARNING}, make_deletion(2.2)], []),
+    (None, [make_job(2, None, False, stderr=LOCAL_WARNING), make_job(3, 1)], [OUTAGE]),
+    ("unexplained_error", [make_job(2, None, False, stderr=LOCAL_WARNING)], []),
+    ("wrong_result", [make_job(2, stderr=LOCAL_WARNING)], [OUTAGE]),
+    ("wrong_result", [make_job(2, 1, False, stderr=LOCAL_WARNING)], [OUTAGE]),
+    (None, [make_job(2, exit_code=-9, result=None, stderr=LOCAL_WARNING)], [OUTAGE, KILL]),
     ("corrupt_version", [make_job(2, 1, mismatch="zeros")], []),
     ("corrupt_version", [make_job(2, 1, restored_digest="other")], []),
     ("wrong_key", [make_job(2, 1, keys=["other"])], []),
@@ -62,6 +78,7 @@ CASES = [
         ("unpublished_version_visible", [make_job(2, 1, False, **fields), make_job(3, 2)], events)
         for fields, events in [
             ({"saves": False}, []),
+            ({"stderr": LOCAL_WARNING, "restored_version": None, "result": None}, [OUTAGE]),
             ({"command_code": 42, "exit_code": 42}, []),
             ({"exit_code": 8}, [make_event("outage", 240, 250)]),
             ({"exit_code": -9}, [LONG_PAUSE, KILL]),
@@ -69,11 +86,15 @@ CASES = [
     ),
     ("wrong_result", [make_job(2, 1, command_code=42, exit_code=42)], []),
     ("wrong_result", [make_job(2, 1, False)], []),
+    ("wrong_result", [make_job(2, 1, False, stderr=STALL_WARNING)], [make_event("outage", 0, 300)]),
     ("wrong_result", [make_job(2, 1, False)], [LONG_PAUSE]),
     ("unexplained_error", [make_job(2, 1, False, exit_code=6)], [make_event("fault", 200, 250)]),
     ("unexplained_error", [make_job(2, 1, False, exit_code=7)], [make_event("outage", 200, 250)]),
     ("unexplained_error", [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 180, 189)]),
     ("unexplained_error", [KILLED_JOB], []),
+    ("unexplained_error", [REFUSED_JOB, make_deletion(2.6)], []),
+    ("unexplained_error", [{**REFUSED_JOB, "stderr": SKIP_WARNING}, make_deletion(2.2)], []),
+    ("wrong_result", [make_job(2, 1), make_deletion(2.2)], []),
 ]
 
 

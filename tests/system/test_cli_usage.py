@@ -1,11 +1,12 @@
 """Usage errors and help, which need no cluster."""
 
 import os
+import re
 import stat
 
 import pytest
 
-from harness.programs import RAMVOL, assert_error, run_command
+from harness.programs import BUILD_DIRECTORY, RAMVOL, assert_error, run_command
 
 ENVIRONMENT = {name: value for name, value in os.environ.items() if name != "RAMVOL_CONFIG"}
 
@@ -72,3 +73,11 @@ def test_configure_writes_private_secret_and_never_replaces_it(tmp_path):
     (directory / "client.toml").unlink()
     assert run_ramvol(*command).returncode == 0
     assert (directory / "secret").read_text() == secret
+
+
+@pytest.mark.parametrize("path", ["bin/ramvol", "bin/ramvold", "lib/libramvol.so"])
+def test_libfmt_is_loaded_before_the_older_copy_in_libspdlog(path):
+    """That copy aborts if an error message quotes invalid UTF-8, such as the byte 0xc0."""
+    dynamic_section = run_command("readelf", "--dynamic", BUILD_DIRECTORY / path).stdout.decode()
+
+    assert re.findall(r"\[lib(fmt|spdlog)\.", dynamic_section)[0] == "fmt"

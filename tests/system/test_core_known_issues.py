@@ -1,4 +1,4 @@
-"""The open bugs of Raft, the links and the transport."""
+"""The open bugs of Raft, the root group, the links and the transport."""
 
 import pytest
 
@@ -16,21 +16,7 @@ def test_overtaken_reader_on_a_slow_link():
     run_disabled_test("fs_test", "CheckpointTest.DISABLED_FailsTheCallOfAReaderOnASlowLinkInTime")
 
 
-@pytest.mark.long_fault
-@mark_known_issue("a sudden cap of a link can cause an election")
-def test_sudden_cap_on_further_seeds():
-    for seed in range(1, 9):
-        run_command(
-            BUILD_DIRECTORY / "tests" / "sim_test",
-            "--gtest_filter=Roles/CappedLink.*/5",
-            f"--gtest_random_seed={seed}",
-        )
-
-
-@pytest.mark.long_fault
-@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
-@mark_known_issue("a sudden cap of a link can cause an election")
-def test_capped_link_on_a_failing_seed(case, seed):
+def run_capped_link(case, seed):
     run_command(
         BUILD_DIRECTORY / "tests" / "sim_test",
         f"--gtest_filter=Roles/CappedLink.*/{case}",
@@ -38,9 +24,39 @@ def test_capped_link_on_a_failing_seed(case, seed):
     )
 
 
-@mark_known_issue("a copy waits for the repair of a page whose only intact replica is down")
-def test_copy_from_a_corrupt_leader():
-    run_disabled_test("sim_test", "CorruptLeader.DISABLED_CommitsWithAFollowerThatNeedsACopy")
+@pytest.mark.long_fault
+@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
+def test_capped_link_on_a_seed_that_once_failed(case, seed):
+    run_capped_link(case, seed)
+
+
+@pytest.mark.long_fault
+@mark_known_issue("on about one seed in 90, a sudden cap of a link causes an election or an error")
+def test_capped_link_on_a_failing_seed():
+    run_capped_link(case=3, seed=75)
+
+
+@pytest.mark.long_fault
+@pytest.mark.parametrize("seed", [1202109, 1213959, 1219686, 1225185])
+@mark_known_issue("after several faults, a takeover can take over 10 s")
+def test_takeover_after_several_faults(seed):
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", seed)
+
+
+@pytest.mark.long_fault
+@mark_known_issue("a leader can transfer its leadership during a series of daemon crashes")
+def test_daemon_crashes_change_no_term():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 1250250)
+
+
+@mark_known_issue("a series of short cuts can make a healthy link slow")
+def test_reads_beside_short_cuts():
+    run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
+
+
+@mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast")
+def test_one_way_cuts_with_a_fast_clock():
+    run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")
 
 
 @mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild")
@@ -51,3 +67,13 @@ def test_rebuild_with_an_irreparable_page():
 @mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group")
 def test_corrupt_uncommitted_entry():
     run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptUncommittedEntry")
+
+
+@pytest.mark.parametrize("test_name", [
+    "RootLease.DISABLED_IsNotRegainedThroughTheReplacementOfAllFencedGrantors",
+    "RootLease.DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount",
+    "RecoveryBehindPartition.DISABLED_IsRefusedAfterTheReplacementOfFencedVoters",
+], ids=["replaced-grantors", "stopped-clock", "second-recovery"])
+@mark_known_issue("two root groups can serve names if an assumption of the lease fails")
+def test_only_one_root_serves_names(test_name):
+    run_disabled_test("sim_test", test_name)

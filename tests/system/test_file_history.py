@@ -8,7 +8,6 @@ import pytest
 from harness.files import WRITER_MODES
 from harness.guest import EMULATION_FACTOR
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History
-from harness.known_issues import mark_known_issue
 from harness.processes import pause_processes
 from harness.waiting import wait_until
 
@@ -69,8 +68,7 @@ def test_writer_and_volume_agree_after_killed_overwrites(cluster, mode):
 
 @pytest.mark.parametrize("checker_options", [
     pytest.param(["--unordered-mappings"], id="writes"),
-    pytest.param([], id="writes-and-reads", marks=mark_known_issue(
-        "until a write is acknowledged, a load from a mapping can be older than an earlier load")),
+    pytest.param([], id="writes-and-reads"),
 ])
 def test_earlier_mapping_of_a_reader_sees_every_acknowledged_write(cluster, checker_options):
     cluster.create_volume("files", size="64MiB")

@@ -136,7 +136,8 @@ def test_fault_after_a_killed_write_keeps_the_stores_in_its_page(cluster, writer
     assert (reader.path / "file").read_bytes()[:5] == b"store"
 
 
-@mark_known_issue("on Linux 6.1 and 6.12, a fault on a dirty page can fail after a killed write")
+@mark_known_issue("before Linux 7.3, a fault on a dirty page can fail after a killed write",
+                  is_affected=KERNEL_VERSION < [7, 3])
 def test_fault_after_a_killed_write_succeeds(cluster, writer):
     assert fault_after_killed_write(cluster, writer) == 0
 
@@ -169,7 +170,8 @@ def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
                 os.posix_fallocate(descriptor, 0, MIB)
 
 
-@pytest.mark.xfail(KERNEL_VERSION < [6, 5], reason="before Linux 6.5, mincore visits every page")
+@mark_known_issue("before Linux 6.5, mincore visits every page",
+                  is_affected=KERNEL_VERSION < [6, 5])
 def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
     path = writer.path / "file"
     path.touch()
@@ -201,7 +203,8 @@ def test_killed_write_under_a_write_lease_leaves_one_view(cluster, writer, reade
     assert [len(set(view)) for view in views] == [1]
 
 
-@mark_known_issue("before Linux 7.3, a mapping keeps a killed write under a write lease")
+@mark_known_issue("before Linux 7.3, a mapping keeps a killed write under a write lease",
+                  is_affected=KERNEL_VERSION < [7, 3])
 def test_mapping_equals_the_volume_after_a_killed_write_under_a_lease(cluster, writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.write(b"A" * SIZE)

@@ -6,7 +6,6 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
 import psutil
 import pytest
@@ -14,7 +13,7 @@ import pytest
 from harness.files import punch_hole, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.known_issues import mark_known_issue
-from harness.processes import kill_processes
+from harness.processes import kill_processes, read_thread_files
 from harness.programs import run_command
 from harness.waiting import wait_until
 
@@ -22,7 +21,7 @@ FILE_BYTES = 20000
 
 
 def is_notification_blocked(process):
-    stacks = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/stack")]
+    stacks = read_thread_files(process, "stack")
     return any("folio_wait" in stack and "fuse_dev_do_write" in stack for stack in stacks)
 
 

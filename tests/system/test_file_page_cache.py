@@ -211,3 +211,23 @@ def test_sendfile_is_current_on_file_opened_while_reader_starts(cluster, writer)
                     assert send_file(file) == expected
         finally:
             FrontEnd(directory, process, log_path).stop()
+
+
+def test_mapping_is_not_older_than_a_read_on_another_mount(cluster, writer, reader):
+    def overwrite_file():
+        with open(writer.path / "file", "r+b", buffering=0) as output:
+            output.write(b"new")
+
+    (writer.path / "file").write_bytes(b"old")
+    with (
+        mount_volume(cluster, "files", "--read-only") as other_reader,
+        cache_file(reader.path / "file") as (read_mapped_data, *_),
+        ThreadPoolExecutor(2) as executor,
+    ):
+        with pause_processes([reader.process]):
+            executor.submit(overwrite_file)
+            wait_until(lambda: (other_reader.path / "file").read_bytes() == b"new",
+                       "the write was stored")
+            future = executor.submit(read_mapped_data)
+            time.sleep(0.2)
+        assert future.result() == b"new"

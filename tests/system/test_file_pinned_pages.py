@@ -4,6 +4,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -21,6 +22,8 @@ IN_CLOSE_WRITE = 8
 
 @pytest.mark.parametrize("call_name, expected_tail", [
     ("link", b"x" * 784),
+    ("set_times", b"x" * 784),
+    ("write_only", b"x" * 783 + b"w"),
     ("extend", b"x" * 784 + bytes(FILE_BYTES)),
     ("punch", b"x" * 684 + bytes(50) + b"x" * 50),
     ("kill_append", b"x" * 784 + bytes(FILE_BYTES)),
@@ -50,12 +53,17 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
         "extend_after_store": extend_after_store,
         "extend_with_lease": extend_with_lease,
         "link": lambda: os.link(file.name, writer.path / "link"),
+        "set_times": lambda: os.utime(file.name, (2, 2)),
+        "write_only": lambda: os.pwrite(creator.fileno(), b"w", FILE_BYTES - 1),
         "extend": lambda: file.truncate(2 * FILE_BYTES),
         "punch": lambda: punch_hole(file.fileno(), 50, offset=FILE_BYTES - 100),
         "kill_append": kill_append,
         "shrink": lambda: file.truncate(FILE_BYTES - 1),
     }
-    with open(writer.path / "file", "w+b", buffering=0) as file:
+    path = writer.path / "file"
+    with open(path, "wb", buffering=0) as creator, open(path, "r+b", buffering=0) as file:
+        if call_name != "write_only":  # A lease needs the only open file.
+            creator.close()
         os.utime(file.name, (1, 1))
         file.write(b"x" * FILE_BYTES)
         with mmap.mmap(file.fileno(), READ_BYTES) as mapping:
@@ -68,13 +76,16 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
 
 
 @pytest.mark.skipif(os.uname().release.startswith("6.1."), reason="that kernel saves those stores")
-@pytest.mark.parametrize("size", [5, 100, FILE_BYTES])
-def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size):
+@pytest.mark.parametrize("size, is_queried", [(5, False), (100, True), (FILE_BYTES, False)])
+def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size, is_queried):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)
         with mmap.mmap(file.fileno(), 0) as mapping:
             file.truncate(4)
             mapping[:] = b"S" * 100
+            if is_queried:  # The exit of a process would write the page back.
+                with ThreadPoolExecutor() as executor:
+                    executor.submit(os.stat, file.name).result()
             file.truncate(size)
             assert mapping[:5] == b"SSSS\0"
             mapping[4:5] = b"S"
@@ -150,7 +161,7 @@ def test_hole_reports_no_close_of_its_file(writer):
                 os.read(events, 4096)
 
 
-@pytest.mark.xfail(KERNEL_VERSION < [6, 12], reason="that kernel does not zero the cached gap")
+@mark_known_issue("Linux 6.1 does not zero the cached gap", is_affected=KERNEL_VERSION < [6, 12])
 def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)

@@ -1,5 +1,6 @@
 """A reader with a read lease answers from memory, and no reader is shown a write before it is."""
 
+import itertools
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,13 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from harness.files import read_mapping
+from harness.files import read_mapping, requires_root
 from harness.front_ends import export_volume, mount_volume
 from harness.guest import EMULATION_FACTOR, requires_native_speed, scale_count
 from harness.monitor import Monitor
+from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
-from harness.programs import assert_error
-from harness.waiting import assert_duration_below, repeat_in_background
+from harness.programs import RAMVOLD, assert_error
+from harness.waiting import assert_duration_below, repeat_in_background, wait_until
 from test_file_page_cache import map_file, send_file
 from test_file_registration import LEASE_SECONDS, NO_WAIT_SECONDS, overwrite_file
 
@@ -42,6 +44,26 @@ def test_unchanged_files_are_read_without_a_daemon(cluster, writer, leased_reade
     with ThreadPoolExecutor(1) as executor, pause_processes(daemons):
         assert executor.submit(read_tree, leased_reader.path).result(1) == expected_files
     assert (leased_reader.path / "log").read_bytes() == b"new"
+
+
+@requires_native_speed
+def test_open_passes_a_changed_directory_and_sees_its_changed_names(cluster, writer, leased_reader):
+    (writer.path / "unchanged").write_bytes(b"data")
+    assert (leased_reader.path / "unchanged").read_bytes() == b"data"
+    daemons = list(map(cluster.get_daemon, cluster.get_replica_nodes("files")))
+    for index in range(20):
+        (writer.path / "temporary").write_bytes(b"%d" % index)
+        (writer.path / "temporary").rename(writer.path / "published")
+        if index % 10 == 0:
+            with ThreadPoolExecutor(1) as executor, pause_processes(daemons):
+                future = executor.submit((leased_reader.path / "unchanged").read_bytes)
+                assert future.result(1) == b"data"
+        assert (leased_reader.path / "published").read_bytes() == b"%d" % index
+        (writer.path / f"new-{index}").touch()
+        assert leased_reader.path.stat().st_mtime_ns == writer.path.stat().st_mtime_ns
+        (writer.path / f"new-{index}").unlink()
+        with pytest.raises(FileNotFoundError):
+            os.open(leased_reader.path / f"new-{index}", os.O_PATH)
 
 
 def test_every_kind_of_change_is_seen_at_once(writer, leased_reader):
@@ -129,6 +151,51 @@ def test_only_a_killed_reader_delays_the_writer(cluster, writer, leased_reader):
     series = f'ramvol_node_expired_read_leases_total{{node="{cluster.get_leader("files")}"}}'
     Monitor(cluster).wait_for_metric(series, 1)
     assert writer.stop() == 0
+
+
+@requires_root
+def test_mount_without_root_reads_under_its_lease(cluster, writer):
+    def read_file():
+        return run_python_as_owner(
+            reader, "import sys; print(open(sys.argv[1] + '/directory/file').read(), end='')")
+
+    path = writer.path / "directory" / "file"
+    path.parent.mkdir()
+    path.write_bytes(b"old")
+    with (
+        mount_privately(cluster, NOBODY, "--read-only", "--lease-reads") as reader,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        assert read_file() == b"old"
+        with pause_processes([reader.process]):
+            start_time = time.monotonic()
+            future = executor.submit(overwrite_file, path, b"new")
+            time.sleep(0.3)
+            assert not future.done() or time.monotonic() > start_time + LEASE_SECONDS / 2
+        future.result()
+        assert read_file() == b"new"
+        path.parent.rename(writer.path / "moved")
+        path.parent.mkdir()
+        path.write_bytes(b"replaced")
+        assert read_file() == b"replaced"
+
+
+def test_leased_reader_is_current_through_a_rolling_upgrade(cluster, writer, leased_reader):
+    def write_and_read_version():
+        contents = b"%8d" % next(versions)
+        overwrite_file(writer.path / "file", contents)
+        assert (leased_reader.path / "file").read_bytes() == contents
+
+    versions = itertools.count()
+    (writer.path / "file").write_bytes(b"old")
+    daemons = list(map(cluster.get_daemon, cluster.get_replica_nodes("files")))
+    with repeat_in_background(write_and_read_version, 0):
+        cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
+    assert not any(daemon.is_running() for daemon in daemons)
+    series = f'ramvol_node_read_lease_notices_total{{node="{cluster.get_leader("files")}"}}'
+    monitor = Monitor(cluster)
+    with repeat_in_background(write_and_read_version, 0):
+        wait_until(lambda: monitor.get_metrics().get(series, 0) > 0, "the lease was in use again")
 
 
 def test_lease_needs_a_reader(cluster):

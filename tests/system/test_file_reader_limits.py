@@ -85,7 +85,7 @@ def test_untraceable_write_from_non_resident_pages_is_not_late(cluster):
             open(reader.path / "file", "rb"),
             assert_duration_below(FAILOVER_SECONDS, "the write"),
         ):
-            run_python_as_owner(writer, source.format(12 * MIB))
+            run_python_as_owner(writer, source.format(48 * MIB))
 
 
 @mark_known_issue("on a reader, a fault in a mapping breaks the write lease of its file")

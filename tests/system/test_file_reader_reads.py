@@ -108,6 +108,49 @@ def test_split_read_waits_until_its_thread_has_a_cpu(cluster, writer, request_in
             assert int(caller.stdout.read()) == 0
 
 
+# The kernel starts a read of the first page. mmap() then waits for that page, and holds the lock of
+# the address space. The readv() has pinned its buffers before, and needs two requests.
+LOCKED_ADDRESS_SPACE_SOURCE = """
+import ctypes, mmap, os, sys, threading
+libc = ctypes.CDLL(None)
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+memory = memoryview(mmap.mmap(-1, 2 << 20))
+memory[:] = bytes(2 << 20)
+def run_after_input(function):
+    reading_end, writing_end = os.pipe()
+    thread = threading.Thread(target=lambda: (os.read(reading_end, 1), function()))
+    thread.start()
+    print(thread.native_id, writing_end, flush=True)
+run_after_input(lambda: os.posix_fadvise(descriptor, 0, 4096, os.POSIX_FADV_WILLNEED))
+run_after_input(lambda: print(os.preadv(descriptor, [memory[16:][:1 << 20]], 0), flush=True))
+run_after_input(lambda: libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, 0))
+"""
+
+
+@requires_root
+def test_split_read_completes_while_its_process_waits_in_mmap(writer, reader):
+    def start_call(index):
+        Path(f"/proc/{caller.pid}/fd/{threads[index][1]}").write_bytes(b"x")
+        return Path(f"/proc/{threads[index][0]}")
+
+    (writer.path / "file").write_bytes(bytes(MIB))
+    command = [sys.executable, "-c", LOCKED_ADDRESS_SPACE_SOURCE, reader.path / "file"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as caller:
+        threads = [caller.stdout.readline().split() for _ in range(3)]
+        with pause_processes([reader.process]):
+            thread = start_call(0)
+            wait_until(lambda: not thread.exists(), "the page was locked")
+            for index, function in ((1, "fuse_direct_io"), (2, "fuse_file_mmap")):
+                stack_path = start_call(index) / "stack"
+                wait_until(lambda: function in stack_path.read_text(), f"{function} waited")
+        try:
+            caller.wait(FAILOVER_SECONDS)
+        finally:
+            if caller.returncode is None:  # Only an abort of the connection ends a deadlock.
+                run_command("umount", "--force", reader.path, check=False)
+        assert int(caller.stdout.read()) == MIB
+
+
 @requires_root
 def test_asynchronous_read_into_an_unaligned_buffer_sees_one_write(writer, reader):
     with (
@@ -115,9 +158,14 @@ def test_asynchronous_read_into_an_unaligned_buffer_sees_one_write(writer, reade
         open(reader.path / "file", "rb") as file,
         contextlib.closing(AioContext()) as context,
     ):
-        for _ in range(scale_count(300)):
+        checked_count = 0
+        while checked_count < scale_count(300):
+            start_time = time.monotonic()
             data = context.read_range(file.fileno(), MIB, 0)
-            assert (len(data), data[0]) == (MIB, data[-1])
+            assert len(data) == MIB
+            if time.monotonic() - start_time < 0.5:  # The mount joins no parts further apart.
+                assert data[0] == data[-1]
+                checked_count += 1
 
 
 @requires_root

@@ -49,9 +49,12 @@ def test_mapping_and_sizes_follow_every_acknowledged_change(cluster, writer):
             os.fsync(output.fileno())
             assert mapping[0] == value
             size = 1 + value * 7919 % 20_000
+            start_time = time.monotonic()
             output.truncate(size)
             os.fsync(output.fileno())
-            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (size,)
+            assert struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))) == (size,), (
+                f"the change took {time.monotonic() - start_time:.2f} s, and the writer waits for "
+                f"a reader that gets no CPU for {LEASE_SECONDS} s")
             assert len(copy_range(file, copy)) == size
             assert mapping[0] == value
 

@@ -137,7 +137,6 @@ def test_walk_through_a_replaced_link_succeeds(writer, reader):
                         remove=lambda _: shutil.rmtree(old_tree))
 
 
-@mark_known_issue("a walk is not repeated in a directory that had been renamed away and back")
 def test_walk_succeeds_after_an_undone_rename(writer, reader):
     (reader.path / "current").stat()
     (writer.path / "current").rename(writer.path / "moved").rename(writer.path / "current")

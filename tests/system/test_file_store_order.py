@@ -199,7 +199,8 @@ def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
 
 
 @pytest.mark.parametrize("retries_eintr", [True, pytest.param(False, marks=mark_known_issue(
-    "on Linux 7.3.11, a write-back of its first page makes an append fail with EINTR"
+    "only on kernels whose write-back zeroes a page beyond the size, such as Linux 7.2 and 7.3.11, "
+    "a write-back of its first page makes an append fail with EINTR"
 ))])
 def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer, retries_eintr):
     def append_data(source):

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -18,7 +19,7 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
-from harness.processes import is_alive, kill_processes, pause_processes
+from harness.processes import is_alive, kill_processes, pause_processes, read_thread_files
 from harness.programs import run_command
 from harness.system_calls import KERNEL_VERSION, LIBC, check_result
 from harness.waiting import wait_until
@@ -97,9 +98,9 @@ def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
 
 
-@pytest.mark.xfail(
-    "ramvol.guest" in KERNEL_PARAMETERS,
-    reason="a moved mount is not kept busy below a file system that has no cached lookups",
+@mark_known_issue(
+    "a moved mount is not kept busy below a file system that has no cached lookups",
+    is_affected="ramvol.guest" in KERNEL_PARAMETERS,
 )
 def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path):
     source, target = tmp_path / "source", tmp_path / "moved mount"
@@ -197,6 +198,45 @@ def test_syncfs_breaks_no_write_lease(writer):
         assert wait_for_exit_code(fork_call(take_leases)) == 0
 
 
+@requires_block_mounts
+@pytest.mark.skipif(not os.path.ismount("/sys/fs/fuse/connections"), reason="needs fusectl")
+@asynchronous
+@mark_known_issue("on a congested connection, syncfs skips the stores of a detached mount")
+def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader):
+    congest_connection(writer)
+    with open(writer.path / "file", "w+b", buffering=0) as file:
+        file.truncate(5)
+        os.fsync(file.fileno())
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            SAVING_CALLS["lazy_umount"](writer.path)
+            mapping[:] = b"store"
+            check_result(LIBC.syncfs(file.fileno()))
+            with pause_processes([writer.process]):
+                assert (reader.path / "file").read_bytes() == b"store"
+
+
+@requires_block_mounts
+@asynchronous
+@mark_known_issue("syncfs reads /proc/locks again and again if many files are locked")
+def test_locks_do_not_slow_syncfs(writer, is_full_size):
+    def measure_syncfs():
+        start_time = time.monotonic()
+        call_syncfs(writer.path)
+        return time.monotonic() - start_time
+
+    if not is_full_size:
+        pytest.skip("needs --full-size")
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    (writer.path / "file").touch()
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(writer.path / str(name), "w+b")) for name in range(3000)]
+        unlocked_seconds = measure_syncfs()
+        for file in files:
+            fcntl.lockf(file, fcntl.LOCK_SH)
+        assert measure_syncfs() < 3 * unlocked_seconds
+
+
 @asynchronous
 def test_unmount_succeeds_right_after_fsync(writer):
     with open(writer.path / "file", "wb", buffering=0) as file:
@@ -244,8 +284,8 @@ def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
     the superblock's lock, which syncfs holds until its reply."""
 
     def count_reading_probes():
-        paths = Path(f"/proc/{writer.process.pid}/task").glob("*/stack")
-        return sum("filemap_read" in path.read_text() for path in paths)
+        stacks = read_thread_files(writer.process, "stack")
+        return sum("filemap_read" in stack for stack in stacks)
 
     def store_and_call_syncfs():
         with mmap.mmap(mapped_file.fileno(), 0) as mapping:

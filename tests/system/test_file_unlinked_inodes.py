@@ -285,7 +285,7 @@ def test_directory_that_is_moved_and_removed_after_its_lookup_has_a_status(write
         assert os.fstat(directory).st_nlink == 0
 
 
-@mark_known_issue("on a reader, a path gives ESTALE if its directory is replaced twice in a call")
+@mark_known_issue("rarely, a reader's path gives ESTALE if its directory is replaced twice")
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
 def test_exchanged_directory_always_exists(writer, reader):
     def replace_directory():

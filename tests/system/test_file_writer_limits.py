@@ -20,7 +20,7 @@ from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes
 from harness.programs import run_command
-from harness.system_calls import LIBC, check_result
+from harness.system_calls import KERNEL_VERSION, LIBC, check_result
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 WRITEV_NUMBER = {"x86_64": "20", "aarch64": "66"}.get(os.uname().machine)
@@ -194,7 +194,8 @@ OBSTACLES = {
 @requires_root
 @pytest.mark.parametrize("obstacle", OBSTACLES)
 @pytest.mark.parametrize("cached_bytes", [0, pytest.param(2 * MIB, marks=mark_known_issue(
-    "before Linux 7.3, ENOSPC in a cached page fails the mount if a probe cannot map the file"
+    "before Linux 7.3, ENOSPC in a cached page fails the mount if a probe cannot map the file",
+    is_affected=KERNEL_VERSION < [7, 3],
 ))])
 def test_refused_write_fails_only_that_call_if_no_probe_can_map_the_file(
     cluster, obstacle, cached_bytes

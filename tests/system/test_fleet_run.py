@@ -20,8 +20,9 @@ from harness.waiting import wait_until
 FLEET_SCRIPT = REPOSITORY_DIRECTORY / "bench" / "fleet.py"
 HOST_NAMES = [f"node-{index}" for index in range(5)]
 RUN_OPTIONS = ("--plan", "start:10,fill:15,attach:15,steady:10,upgrade:20,pause:20,cut:15,"
-               "starts+kill-root:30", "--jobs", "python", "--fill-percent", 10, "--nodes", 2,
-               "--volumes", 10, "--write-rate", 200)
+               "cache:10,starts+peak-starts+kill-root:30", "--jobs", "python", "--fill-percent", 5,
+               "--nodes", 2, "--segment-mib", 1024, "--cache-mib", 16, "--volumes", 10,
+               "--write-rate", 200)
 CAPPED_RUN_OPTIONS = ("--plan", "start:5,fill:10,attach:10,steady:10,upgrade+cap:20,steady:20,"
                       "pause:20,cut:15,kill-root:30", "--jobs", "python", "--fill-percent", 10,
                       "--nodes", 2, "--volumes", 10)
@@ -63,6 +64,8 @@ def write_results(directory, events, paused_node, attach_time):
     ([(35, "election")], "node-4-0", 25, b"FAILED steady: election"),
     ([(35, "transfer"), (35.1, "election")], "node-4-0", 36, None),
     ([(35, "transfer"), (35.1, "election")], "node-4-0", 25, b"FAILED steady: election"),
+    ([(5, "root leader"), (35, "transfer"), (35.1, "election")], "node-4-0", 25, None),
+    ([(5, "root leader"), (35, "election")], "node-4-0", 25, b"FAILED steady: election"),
     ([(41, "crash")], "node-4-0", 25, b"FAILED pause: crash"),
 ])
 def test_report_permits_only_the_events_that_a_fault_or_a_new_writer_explains(
@@ -103,4 +106,5 @@ def test_run_on_five_namespaces_has_no_failure(
 
     report = run_report(network.make_path("check"), directories)
     assert report.returncode == 0, report.stdout + report.stderr
-    assert re.search(rb"kill-root:30 \| +[1-9]\d* \| +1 \|", report.stdout)
+    assert re.search(rb"kill-root:30 \| +[1-9]\d* \| +\d+ \| +1 \|", report.stdout)
+    assert (b"the busiest node sent" in report.stdout) == ("--cache-mib" in run_options)

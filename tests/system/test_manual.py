@@ -1,7 +1,7 @@
 """The commands of the README. test_package.py runs those of the recipes."""
 
 import os
-import shutil
+import re
 
 from harness.manual import read_commands, run_script
 from harness.programs import BUILD_DIRECTORY, RAMVOL, REPOSITORY_DIRECTORY, run_command
@@ -19,10 +19,10 @@ make() {{
 def test_readme_commands(cluster_directory_factory):
     directory = cluster_directory_factory()
     (directory / "build").symlink_to(BUILD_DIRECTORY)
-    shutil.copytree(REPOSITORY_DIRECTORY / "src", directory / "src")
     script = read_commands("README.md").replace("/tmp/", f"{directory}/")
     try:
         output = run_script(MAKE_FUNCTION + script, directory, dict(os.environ))
     finally:
         run_command(RAMVOL, "cluster", "down", "--dir", directory / "cluster", check=False)
     assert "the cluster is stopped" in output and "healthy" in output
+    assert re.search(r"Hits: +1 / +2", output), output

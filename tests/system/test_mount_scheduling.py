@@ -1,7 +1,9 @@
 """The priority and the CPU affinity of mounts and daemons, and that a job inherits neither."""
 
+import contextlib
 import itertools
 import os
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -56,13 +58,16 @@ def test_command_keeps_its_priority_and_cpus(cluster, tmp_path):
     assert result.stdout == expected
 
 
-def move_caller_between_cpus(mount):
-    cpus = sorted(os.sched_getaffinity(0))
+def move_caller_between_cpus(mount, cpus=None):
+    """Return the policies that the mount had after its replies."""
+    cpus = cpus or sorted(os.sched_getaffinity(0))
     indexes = itertools.count()
+    policies = set()
 
     def is_followed(cpu):
         """Checks after each request, because a slow mount soon unpins itself again."""
         assert not (mount.path / str(next(indexes))).exists()
+        policies.add(os.sched_getscheduler(mount.process.pid) & ~os.SCHED_RESET_ON_FORK)
         return os.sched_getaffinity(mount.process.pid) == {cpu}
 
     def call_from_cpu(cpu):
@@ -71,12 +76,31 @@ def move_caller_between_cpus(mount):
 
     with ThreadPoolExecutor(1) as executor:
         list(executor.map(call_from_cpu, (cpus[0], cpus[-1]) * 10))
+    return policies
 
 
 def test_mount_follows_caller_between_cpus(mount):
     move_caller_between_cpus(mount)
     wait_until(lambda: has_normal_policy(mount), "the mount had left SCHED_IDLE")
     assert mount.process.nice() == get_expected_nice()
+
+
+@requires_root
+def test_mount_keeps_its_policy_on_an_overloaded_machine(cluster):
+    """With SCHED_IDLE it could wait for a CPU until its attachment has lapsed."""
+    cpus = sorted(os.sched_getaffinity(0))[:2]
+    cluster.create_volume("files")
+    view = cluster.use_config(cluster.config_path)
+    view.command_prefix = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
+    with contextlib.ExitStack() as stack:
+        mount = stack.enter_context(mount_volume(view, "files", "--write-back"))
+        for _ in range(len(cpus) + 1):
+            process = stack.enter_context(subprocess.Popen(
+                ["nice", "-n", "19", "sh", "-c", "echo; while :; do :; done"],
+                stdout=subprocess.PIPE))
+            stack.callback(process.kill)
+            process.stdout.readline()
+        assert move_caller_between_cpus(mount, cpus) == {os.SCHED_OTHER}
 
 
 @requires_root

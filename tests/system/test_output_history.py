@@ -1,13 +1,14 @@
 """The history of racing outputs under random faults, and the rules of its checker."""
 
-import collections
 import dataclasses
+import json
 import math
 
 import pytest
 
-from harness.fault_injector import FaultInjector
+from harness.fault_injector import RootFaultInjector
 from harness.history import History
+from harness.job_runners import JobRunners
 from harness.output_checker import OutputJob, OutputRead, find_violations
 from harness.output_workload import OutputWorkload
 from harness.waiting import wait_until
@@ -41,9 +42,10 @@ def test_checker_names_the_violated_rule(job_changes, read, expected_rule):
 @pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.
 def test_output_history_violates_no_promise(start_cluster, is_full_size, request):
     cluster = start_cluster(5, "4GiB", uses_namespaces=True)
-    outputs = OutputWorkload(list(cluster.hosts.values()), "artifact")
-    injector = FaultInjector(cluster, History(cluster.make_path("history")))
-    with outputs.run_jobs():
+    runners = JobRunners(cluster, runner_count=3)
+    outputs = OutputWorkload(runners, "artifact")
+    injector = RootFaultInjector(cluster, History(cluster.make_path("history")))
+    with runners.repeat_action(outputs.record_job_and_read):
         injector.inject_faults(request.config.getoption("--history-seconds") if is_full_size else 0)
     wait_until(
         lambda: [volume["name"] for volume in cluster.run_json("volume", "list")] == ["artifact"],
@@ -53,7 +55,7 @@ def test_output_history_violates_no_promise(start_cluster, is_full_size, request
     read_count = len(outputs.reads)
     outputs.record_read()
 
-    print(collections.Counter((job.exit_code, job.published) for job in outputs.jobs), read_count)
+    print(json.dumps(runners.count_outcomes() | injector.counts | {"reads": read_count}, indent=2))
     assert len(outputs.reads) == read_count + 1
-    assert list(find_violations(outputs.jobs, outputs.reads)) == []
+    runners.assert_no_violations(find_violations(outputs.jobs, outputs.reads))
     assert sum(bool(job.published) for job in outputs.jobs) >= 2

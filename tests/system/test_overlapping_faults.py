@@ -99,7 +99,6 @@ def test_takeover_beside_a_paused_reader_ends_within_10_s(cluster, writer, reade
     assert duration < FAILOVER_SECONDS
 
 
-@mark_known_issue("a write blocks while its last follower drops large packets")
 def test_write_ends_within_10_s_if_the_last_follower_drops_large_packets(start_cluster):
     cluster = start_cluster(3, uses_namespaces=True)
     cluster.create_volume("files")

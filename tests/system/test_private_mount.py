@@ -16,6 +16,7 @@ import pytest
 from harness.files import MIB, PROVIDE_FUSE, assert_errno, punch_hole, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.guest import scale_count
+from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor, wait_until_blocked_in
 from harness.private_directories import (
     find_cache_volume, mount_private_directory, mount_published_tree
@@ -23,7 +24,8 @@ from harness.private_directories import (
 from harness.private_mounts import NOBODY
 from harness.processes import pause_processes
 from harness.programs import RAMVOL, run_command
-from harness.system_calls import LIBC
+from harness.system_calls import LIBC, close_on_exit
+from harness.waiting import wait_until
 
 NO_SPACE_EXIT_CODE = 9
 RACED_FILE_BYTES = 60_000
@@ -199,6 +201,72 @@ def test_stat_beside_another_never_returns_the_time_before_a_write(private, is_n
             assert len(times) == 1 and min(times) >= old_time
             if is_new:
                 path.unlink()
+
+
+def test_late_reply_does_not_restore_the_attributes_of_a_directory(private):
+    """The query is answered first, but its thread gets no CPU until the change has returned."""
+
+    def query_on_busy_cpu():
+        os.sched_setaffinity(0, cpus)
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        stop_and_call(os.fstat, descriptor)
+
+    path, cpus = private.path / "parent", [max(os.sched_getaffinity(0))]
+    path.mkdir()
+    with close_on_exit(os.open(path, os.O_PATH)) as descriptor:
+        for _ in range(3):
+            (path / "child").mkdir()  # The kernel then lacks valid times.
+            pids = [fork_call(query_on_busy_cpu),
+                    fork_call(lambda: stop_and_call(os.rmdir, path / "child"))]
+            with contextlib.ExitStack() as exit_stack:
+                with pause_processes([private.process]):
+                    for pid in pids:
+                        os.waitpid(pid, os.WUNTRACED)
+                        os.kill(pid, signal.SIGCONT)
+                        wait_until_blocked_in(pid, "request_wait_answer")
+                    exit_stack.enter_context(
+                        repeat_in_processes(lambda: os.sched_setaffinity(0, cpus), 3)
+                    )
+                    time.sleep(0.1)  # They reach that CPU.
+                assert wait_for_exit_code(pids[1]) == 0
+            assert wait_for_exit_code(pids[0]) == 0
+            assert path.stat().st_nlink == 2
+
+
+@mark_known_issue("about one in 15,000 times, a stat beside a chmod returns earlier times")
+def test_stat_beside_chmod_never_returns_the_time_before_a_write(private):
+    def query_status():
+        min_time = times[0]
+        times[1] += path.stat().st_mtime_ns < min_time
+
+    path, times = private.path / "file", memoryview(mmap.mmap(-1, 16)).cast("q")
+    with open(private.path / "clock", "wb") as clock:
+        path.touch()
+        with repeat_in_processes(query_status, 2):
+            for _ in range(scale_count(3000)):
+                os.utime(clock.fileno())
+                start_time = os.fstat(clock.fileno()).st_mtime_ns
+                path.write_bytes(b"data")
+                times[0] = start_time
+                path.chmod(0o644)
+    assert times[1] == 0
+
+
+@requires_root
+def test_kernel_frees_the_file_system_after_the_job(cluster, private):
+    """The job leaves that to a worker of the kernel."""
+    (private.path / "file").write_bytes(b"data")
+    device = private.path.stat().st_dev
+    device_path = Path(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}")
+    inode_number = device_path.stat().st_ino  # Another mount can get the same device.
+
+    def is_freed():
+        with contextlib.suppress(FileNotFoundError):
+            return device_path.stat().st_ino != inode_number
+        return True
+
+    assert private.finish_job() == 0
+    wait_until(is_freed, "the kernel had freed the file system")
 
 
 JOB_WITHOUT_ROOT = """

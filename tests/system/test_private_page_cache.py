@@ -4,10 +4,8 @@ import contextlib
 
 import pytest
 
-import test_file_pinned_pages as pinned_pages
 import test_file_store_order as store_order
 from harness.files import MIB, describe_tree
-from harness.known_issues import mark_known_issue
 from harness.private_directories import (
     PrivateDirectory, find_cache_volume, mount_private_directory, mount_published_tree
 )
@@ -17,6 +15,7 @@ from test_file_extended_attributes import (  # noqa: F401
 from test_file_killed_calls import (  # noqa: F401
     test_close_of_a_lock_file_follows_the_repair_of_other_files,
     test_direct_read_into_a_mapping_survives_a_killed_write_to_its_file,
+    test_fault_after_a_killed_write_keeps_the_stores_in_its_page,
     test_extension_does_not_expose_a_killed_append, test_mapped_pages_survive_an_unrelated_kill,
     test_unrelated_kill_does_not_stall_a_sparse_file,
 )
@@ -31,6 +30,7 @@ from test_file_mappings import (  # noqa: F401
     test_write_back_keeps_only_an_explicit_modification_time,
 )
 from test_file_pinned_pages import (  # noqa: F401
+    test_direct_read_into_a_mapping_survives,
     test_extension_exposes_no_store_beyond_the_previous_end,
     test_store_survives_the_extension_whose_size_it_has_seen,
 )
@@ -107,21 +107,3 @@ def reader(cluster, writer):
     assert writer.stop() == 0
     with mount_published_tree(cluster, "cache", "key") as published:
         assert describe_tree(published.path) == tree
-
-
-LAST_PAGE_ISSUE = mark_known_issue(
-    "in a private directory, a killed call loses a concurrent direct read into the last page "
-    "of a mapping"
-)
-
-
-@pytest.mark.parametrize("call_name, expected_tail", [
-    ("link", b"x" * 784),
-    ("punch", b"x" * 684 + bytes(50) + b"x" * 50),
-    ("extend", b"x" * 784 + bytes(pinned_pages.FILE_BYTES)),
-    pytest.param("kill_append", b"x" * 784 + bytes(pinned_pages.FILE_BYTES), marks=LAST_PAGE_ISSUE),
-], ids=lambda value: value if isinstance(value, str) else "")
-def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name, expected_tail):
-    pinned_pages.test_direct_read_into_a_mapping_survives(
-        cluster, writer, reader, call_name, expected_tail
-    )

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.front_ends import mount_volume
+from harness.front_ends import StartError, mount_volume
 from harness.programs import RAMVOLD
 from harness.releases import PREVIOUS_DAEMON, requires_releases, run_released_cluster
 from harness.waiting import wait_until
@@ -42,6 +42,22 @@ def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
                 contents = b"%03d" % index
                 overwrite_file(writer.path / "file", contents)
                 assert read_mapped_data() == contents
+
+
+def test_leased_reader_follows_an_old_writer_after_the_finalization(old_cluster):
+    cluster = old_cluster.use_current_program()
+    with mount_volume(old_cluster, "files") as writer:
+        cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
+        with (
+            pytest.raises(StartError, match="needs feature_level=3"),
+            mount_volume(cluster, "files", "--read-only", "--lease-reads"),
+        ):
+            pass
+        cluster.run("cluster", "upgrade", "--finalize")
+        with mount_volume(cluster, "files", "--read-only", "--lease-reads") as reader:
+            for index in range(200):
+                overwrite_file(writer.path / "file", b"%03d" % index)
+                assert (reader.path / "file").read_bytes() == b"%03d" % index
 
 
 def test_reader_drops_its_pages_beside_an_old_leader_without_a_majority(old_cluster):

@@ -1,15 +1,15 @@
 """`ramvol run --cache`: what a job restores, when it publishes, and what it leaves behind."""
 
-import json
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.guest import EMULATION_FACTOR
+from harness.guest import EMULATION_FACTOR, requires_native_speed
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, assert_error, run_command
+from harness.result_file import read_job_log, read_mounts
 from harness.waiting import wait_until
 
 
@@ -26,7 +26,7 @@ def run_script(cluster, keys, script, *options, suffix=""):
         "--cache", f"{keys}:{directory}{suffix}", "--", "sh", "-ec", f"cd $0; {script}", directory,
         check=False,
     )
-    return result, next(iter(json.loads(result_path.read_text())["caches"]), None)
+    return result, next(iter(read_mounts(result_path, "caches")), None)
 
 
 def read_cache(cluster, key):
@@ -85,7 +85,7 @@ def test_concurrent_jobs_are_isolated_and_the_last_publisher_wins(cluster):
     for name in ("three", "one", "two"):
         process, log_path, _ = jobs[name]
         assert finish_job(process) == 0
-        assert log_path.read_text().split() == ["started", "base", name]
+        assert read_job_log(log_path).split() == ["started", "base", name]
         assert read_cache(cluster, "main") == ["base", name]
     wait_until(lambda: len(list_volumes(cluster)) == 2, "only a version and its layer remained")
 
@@ -148,12 +148,15 @@ def test_bad_input_is_refused_before_the_command(cluster, tmp_path):
         result = cluster.run("run", *options, "--", "echo", "ran", check=False)
         assert_error(result, "invalid_argument")
         assert result.stdout == b""
+    result = cluster.run("run", "--cache", f"main,*:{tmp_path}", "--", "true", check=False)
+    assert 'key "*" needs a prefix' in assert_error(result, "invalid_argument")
     assert list_volumes(cluster) == []
     job = cluster.use_token(cluster.create_volume("job"))
     result = job.run("run", "--cache", f"main:{tmp_path}", "--", "true", check=False)
     assert_error(result, "permission_denied")
 
 
+@requires_native_speed
 def test_concurrent_ccache_builds_hit_while_daemons_and_a_node_are_killed(
     start_cluster, tmp_path, is_full_size
 ):

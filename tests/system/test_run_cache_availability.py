@@ -1,10 +1,10 @@
 """A cache never blocks a job, and a prefix selects only a version that the job can trust."""
 
-import json
 
 import pytest
 
 from harness.programs import EXIT_CODES
+from harness.result_file import read_mounts
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def run_script(cluster, keys, script, mount_options="size=8MiB", *options):
         "--", "sh", "-ec", f"cd $0; {script}", directory, check=False,
     )
     assert not directory.exists() or list(directory.iterdir()) == []
-    return result, next(iter(json.loads(result_path.read_text())["caches"]), None)
+    return result, next(iter(read_mounts(result_path, "caches")), None)
 
 
 def test_job_without_a_root_quorum_runs_on_an_empty_directory(cluster):
@@ -58,7 +58,74 @@ def test_job_after_one_that_has_filled_the_cache_starts_empty(cluster):
     assert add_file("first") == (True, None)
     assert add_file("second", "size=8MiB,no-save") == (False, "main")
     assert add_file("second") == (False, "main")
+    assert add_file("second", "size=16MiB,no-save") == (True, "main")
+    assert add_file("second", "size=8MiB,no-save") == (True, None)
     assert add_file("second") == (True, None)
+    assert run_script(cluster, "main", "ls")[0].stdout == b"second\n"
+
+
+@pytest.mark.parametrize("script", [
+    "fallocate -l 1G new || true",
+    "fallocate -l 1G new",
+    "fallocate -l 6M old || true",
+])
+def test_refusal_that_the_version_has_not_made_fatal_keeps_it(cluster, script):
+    run_script(cluster, "main", "head -c 3M /dev/urandom > old; head -c 3M /dev/zero > other")
+    assert b"No space left" in run_script(cluster, "main", script)[0].stderr
+    assert run_script(cluster, "main", "test -s old")[0].returncode == 0
+
+
+def test_job_that_fills_its_clone_by_itself_keeps_a_small_version(cluster):
+    run_script(cluster, "main", "echo text > old")
+    assert run_script(cluster, "main", "head -c 9M /dev/zero > new")[0].returncode != 0
+    assert run_script(cluster, "main", "cat old")[0].stdout == b"text\n"
+
+
+@pytest.mark.parametrize("fallback", ["deps/main", "deps/*"])
+def test_job_after_one_that_has_filled_a_fallback_starts_empty(cluster, fallback):
+    def add_file(client, keys):
+        result, cache = run_script(client, keys, "head -c 5000000 /dev/urandom > $$")
+        return result.returncode == 0, cache["restored_key"]
+
+    def issue_token(pattern):
+        return cluster.issue_token("--tenant", "team", "--read", "deps/*", "--write", pattern)[0]
+
+    cluster.run("tenant", "create", "team", "--quota", "100MiB")
+    trusted, pull_request = issue_token("deps/*"), issue_token("deps/pr-*")
+    assert add_file(trusted, "deps/main") == (True, None)
+    assert add_file(pull_request, f"deps/pr-1,{fallback}") == (False, "deps/main")
+    # The pull request affects only the first keys that it may write.
+    for keys in ("deps/main", f"deps/release,{fallback}"):
+        assert run_script(trusted, keys, "true")[1]["restored_key"] == "deps/main"
+    assert add_file(pull_request, f"deps/pr-2,{fallback}") == (True, None)
+
+
+def test_job_whose_version_stalls_runs_on_an_empty_directory(start_cluster):
+    def fill_nodes():
+        names = []
+        while True:
+            name = cluster.make_path("filler").name
+            if cluster.run("volume", "create", name, "--size", "7MiB", check=False).returncode != 0:
+                return names
+            names.append(name)
+
+    # The version is only on nodes that do not vote in the root group, and its clone only on those
+    # that do. The root takes seconds to find that the version is unavailable.
+    cluster, added_nodes = start_cluster(5, "64MiB"), ["node-5", "node-6", "node-7"]
+    voter_volumes = fill_nodes()
+    for name in added_nodes:
+        cluster.start_node(name)
+    cluster.wait_until_settled()
+    run_script(cluster, "main", "echo old > old", "size=16MiB")
+    version = cluster.run_json("cache", "list")[0]["volume"]
+    assert sorted(cluster.get_replica_nodes(version)) == added_nodes
+    cluster.run("volume", "create", "large", "--size", "30MiB")
+    cluster.run("volume", "delete", *voter_volumes)
+    with cluster.pause_daemons(*added_nodes):
+        result, cache = run_script(cluster, "main", "ls", "size=16MiB", "--cache-timeout", "1s")
+    assert (result.returncode, result.stdout, cache["published"]) == (0, b"", False), result.stderr
+    assert b"key=main is an empty local directory" in result.stderr
+    assert b"no read of the version's metadata has completed within 1s" in result.stderr
 
 
 def test_prefix_selects_the_latest_version_whose_publisher_could_write_the_first_key(cluster):

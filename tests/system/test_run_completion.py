@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from harness.files import CAN_STAGE, requires_root
+from harness.guest import requires_native_speed
 from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes, pause_processes
 from harness.waiting import wait_until
@@ -139,6 +140,7 @@ def test_descendant_that_sleeps_between_two_files_prevents_the_seal(cluster):
 
 
 @pytest.mark.long_fault
+@requires_native_speed
 def test_writer_that_outlasts_the_timeout_prevents_seal_and_publication(cluster):
     scripts = {
         "descriptor": "exec 3> $0/file; sleep 600 &",

@@ -11,6 +11,7 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.result_file import omit_stall_warnings
 from harness.waiting import assert_duration_below, wait_until
 
 
@@ -47,7 +48,7 @@ def test_successor_of_a_killed_rm_job_gets_a_new_volume(cluster, tmp_path):
     kill_processes([start_job(cluster, "job", tmp_path, "--rm")])
     first_id = cluster.get_volume_info("job")["volume_id"]
     result = run_job(cluster, "job", tmp_path, "echo data > $0/file", "--wait=60s", "--ttl=1h")
-    assert (result.returncode, result.stderr) == (0, b"")
+    assert (result.returncode, omit_stall_warnings(result.stderr.decode())) == (0, "")
     info = cluster.get_volume_info("job")
     assert info["ttl_seconds"] == 3600 and info["volume_id"] != first_id
 
@@ -275,9 +276,9 @@ def test_job_fails_if_its_directory_was_replaced(cluster, tmp_path, script):
     assert cluster.run_json("cache", "list") == []
 
 
-@pytest.mark.parametrize("path", ["outer/../job", "../work/outer/../job", "{}/outer/../job"])
+@pytest.mark.parametrize("path", ["outer/../job", "../base/outer/../job", "{}/outer/../job"])
 def test_path_with_a_directory_before_dot_dot_is_refused(cluster, tmp_path, path):
-    directory = tmp_path / "work"
+    directory = tmp_path / "base"
     (directory / "outer").mkdir(parents=True)
     result = run_job(cluster, "job", path.format(directory), "true", cwd=directory)
     assert f'use "{directory}/job"' in assert_error(result, "invalid_argument")

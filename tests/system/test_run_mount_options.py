@@ -1,12 +1,19 @@
 """The options of each mount of `ramvol run`, and mounts inside each other."""
 
+import ctypes
 import json
 import os
+import signal
+import struct
 from pathlib import Path
 
+import psutil
 import pytest
 
-from harness.programs import assert_error
+from harness.files import get_kernel_version
+from harness.programs import assert_error, run_command
+from harness.result_file import read_job_log, read_mounts
+from harness.system_calls import AT_FDCWD, LIBC
 from harness.waiting import wait_until
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a nested mount needs root")
@@ -66,7 +73,7 @@ def test_reader_waits_for_its_volume_only_with_wait(cluster, tmp_path):
     )
     wait_until((tmp_path / "input").exists, "the reader has started")
     run_script(cluster, tmp_path, "echo text > out/file", "--output", f"artifact:{tmp_path}/out")
-    assert (reader.wait(30), log_path.read_text()) == (0, "text\n")
+    assert (reader.wait(30), read_job_log(log_path)) == (0, "text\n")
 
 
 @needs_root
@@ -119,4 +126,38 @@ def test_job_fails_if_its_nested_mount_is_moved(cluster, tmp_path):
     )
     report = json.loads(result_path.read_text())
     assert result.returncode != 0 and report["command_exit_code"] == 0
-    assert report["outputs"] == [{"name": "artifact", "published": False}]
+    assert read_mounts(result_path, "outputs") == [{"name": "artifact", "published": False}]
+
+
+def can_resolve_from_cache(path):
+    """RESOLVE_CACHED always fails on the overlay of a guest's root, and at times beside a mount."""
+    sys_openat2, resolve_cached = 437, 0x20
+    options = struct.pack("QQQ", os.O_PATH, 0, resolve_cached)
+    for _ in range(100):
+        size = ctypes.c_size_t(len(options))
+        if (descriptor := LIBC.syscall(sys_openat2, AT_FDCWD, bytes(path), options, size)) >= 0:
+            os.close(descriptor)
+            return True
+    return False
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or get_kernel_version() < (6, 8),
+                    reason="needs root and statmount()")
+@pytest.mark.parametrize("option, options", [
+    ("--volume", "size=8MiB"), ("--output", "size=8MiB"), ("--output", "size=256MiB")])
+def test_job_does_not_read_the_mount_table_for_unrelated_mounts(cluster, tmp_path, option, options):
+    if not can_resolve_from_cache(tmp_path):
+        pytest.skip("the job reads the table if it cannot resolve its path from the cache")
+    change_count = 60
+    job, log_path = cluster.spawn("run", option, f"job:{tmp_path}/job:{options}", "--",
+                                  "sh", "-c", "echo started; exec sleep 600")
+    wait_until(log_path.read_text, "the command has started")
+    initial_byte_count = psutil.Process(job.pid).io_counters().read_chars
+    (tmp_path / "other").mkdir()
+    for _ in range(change_count // 2):
+        run_command("mount", "-t", "tmpfs", "tmpfs", tmp_path / "other")
+        run_command("umount", "--lazy", tmp_path / "other")
+    byte_count = psutil.Process(job.pid).io_counters().read_chars - initial_byte_count
+    job.terminate()
+    assert job.wait(30) == 128 + signal.SIGTERM
+    assert byte_count < len(Path("/proc/self/mountinfo").read_text()) * change_count / 2

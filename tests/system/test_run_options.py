@@ -6,6 +6,7 @@ import pytest
 
 from harness.files import requires_root
 from harness.programs import assert_error
+from harness.result_file import omit_stall_warnings
 
 
 @pytest.fixture
@@ -41,7 +42,9 @@ def test_result_file_tells_the_exit_code_from_an_error(cluster, tmp_path):
     script = f"test -e {path} || exit 5"
     assert run_script(cluster, script, "--size", "1MiB", "--result-file", path).returncode == 5
     volume = {"name": "job", "directory": f"{cluster.directory}/work", "read_only": False}
-    assert json.loads(path.read_text()) == {
+    result = json.loads(path.read_text())
+    del result["volumes"][0]["statistics"], result["volumes"][0]["stall_warning"]
+    assert result == {
         "command_exit_code": 5,
         "error": None,
         "message": None,
@@ -57,7 +60,7 @@ def test_result_file_tells_the_exit_code_from_an_error(cluster, tmp_path):
 def test_existing_volume_with_other_parameters_gives_a_warning(cluster):
     cluster.create_volume("job", "--ttl", "1h", size="2MiB")
     for options in ([], ["--size", "2MiB", "--ttl", "60m"], ["--no-create"]):
-        assert run_script(cluster, "true", *options).stderr == b""
+        assert omit_stall_warnings(run_script(cluster, "true", *options).stderr.decode()) == ""
     assert b"size=2 MiB" in run_script(cluster, "true", "--size", "4MiB").stderr
     assert b"ttl=1h" in run_script(cluster, "true", "--ttl", "2h").stderr
 

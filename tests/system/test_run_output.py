@@ -4,12 +4,15 @@ import contextlib
 import json
 import signal
 import subprocess
+import time
 
+import psutil
 import pytest
 
 from harness.front_ends import mount_volume
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, assert_error, run_command
+from harness.result_file import read_mounts
 from harness.waiting import wait_until
 
 
@@ -97,7 +100,7 @@ def test_failed_job_leaves_nothing_and_an_existing_name_fails_before_the_command
             "--", "sh", "-c", f"cd $0; {script}", directory, check=False,
         )
         report = json.loads(result_path.read_text())
-        return result.returncode, report["command_exit_code"], report["outputs"]
+        return result.returncode, report["command_exit_code"], read_mounts(result_path, "outputs")
 
     unpublished = [{"name": "artifact", "published": False}]
     assert run_script("echo lost > a; exit 17") == (17, 17, unpublished)
@@ -124,7 +127,7 @@ def test_late_attempt_replaces_neither_its_retry_nor_the_deletion_of_that(cluste
     assert read_artifact(cluster) == ["attempt2", "attempt2"]
     cluster.run("volume", "delete", "artifact")
     assert attempts[1].finish() == (EXIT_CODES["already_exists"], False)
-    assert list_names(cluster) == []
+    assert [name for name in list_names(cluster) if not name.startswith("replaced.")] == []
 
 
 def test_attempt_that_waits_for_its_input_does_not_replace_its_retry(cluster):
@@ -137,15 +140,19 @@ def test_attempt_that_waits_for_its_input_does_not_replace_its_retry(cluster):
     assert read_artifact(cluster) == ["retry", "retry"]
 
 
-def test_reader_of_a_replaced_volume_never_sees_the_new_one(cluster):
+@pytest.mark.long_fault
+def test_replaced_volume_remains_for_its_reader(cluster):
     assert start_job(cluster, "old").finish() == (0, True)
-    with mount_volume(cluster, "artifact", "--read-only") as reader:
-        assert (reader.path / "a").read_text() == "old\n"
+    client, _ = cluster.issue_token("--tenant", "default", "--read", "artifact")
+    with mount_volume(client, "artifact", "--read-only") as reader:
         assert start_replacement(cluster, "new").finish() == (0, True)
-        for name in "ab":
-            with contextlib.suppress(OSError):
-                assert (reader.path / name).read_text() == "old\n"
-        assert read_artifact(cluster) == ["new", "new"]
+        assert read_artifact(client) == ["new", "new"]
+        cluster.kill_daemons("node-0", "node-1", "node-2")
+        time.sleep(14)  # Longer than the replaced volume's ttl.
+        assert [(reader.path / name).read_text() for name in "ab"] == ["old\n", "old\n"]
+    for name in set(list_names(cluster)) - {"artifact"}:
+        cluster.run("volume", "delete", name, check=False)  # Its ttl can end first.
+    assert list_names(cluster) == ["artifact"]
 
 
 def test_cancelled_job_publishes_nothing_although_its_command_succeeds(cluster):
@@ -223,3 +230,26 @@ def test_fault_between_the_seal_and_the_publication_leaves_one_whole_volume(star
     wait_until(lambda: list_names(cluster) == ["artifact"], "one volume remained", 60, 1)
     first_text, second_text = read_artifact(cluster)
     assert first_text == second_text and first_text in expected_texts
+
+
+@pytest.mark.parametrize("mount_options, expected_result", [
+    ("size=8MiB", (0, True)), ("size=8MiB,replace", (EXIT_CODES["not_found"], False))])
+def test_output_that_ends_before_its_attach_is_created_again_unless_it_replaces(
+    cluster, mount_options, expected_result
+):
+    """The deletion stands for the ttl, which can end before an overloaded root has answered."""
+    def count_reserved_bytes():
+        return cluster.run_json("status")["reserved_bytes"]
+
+    initial_byte_count = count_reserved_bytes()
+    follower_names = [node["name"] for node in cluster.list_nodes() if not node["root_leader"]]
+    with contextlib.ExitStack() as stack:
+        with cluster.pause_daemons(follower_names[-1]):  # The creation waits for this replica.
+            job = Job(cluster, "text", mount_options)
+            wait_until(lambda: count_reserved_bytes() >= initial_byte_count + (8 << 20),
+                       "the root had placed the output")
+            stack.enter_context(pause_processes([psutil.Process(job.process.pid)]))
+        wait_until(lambda: list_names(cluster), "the output existed")
+        cluster.run("volume", "delete", *list_names(cluster))
+    assert job.finish() == expected_result
+    assert list_names(cluster) == ["artifact"] * expected_result[1]

@@ -141,7 +141,7 @@ def test_root_removes_the_dead_mount_of_a_user(home):
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
     pytest.param("ln -sfn second link; ln -sfn first link", 1, marks=mark_known_issue(
-        "a link that is replaced and restored within 100 ms is not noticed"
+        "a link that is replaced and restored within 100 ms is noticed only by chance"
     )),
 ], ids=[
     "same-target", "other-spelling", "backup", "other-target", "directory", "restored",

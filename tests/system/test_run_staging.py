@@ -118,15 +118,23 @@ def test_tree_may_be_deeper_than_any_path_and_descriptor_limit(cluster, director
         assert run_step(DEEP_TREE_SCRIPT, reader.path, "read") == result.stdout
 
 
-def test_acl_is_dropped_without_widening_the_group(cluster, directory):
-    entries = ((0x01, 6, 0), (0x02, 7, 2001), (0x04, 4, 0), (0x10, 7, 0), (0x20, 0, 0))
-    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
-    script = (f"import os; open('{directory}/file', 'w').close();"
-              f"os.setxattr('{directory}/file', 'system.posix_acl_access', {acl!r})")
-    run_job(cluster, directory, sys.executable, "-c", script)
+ACL_ENTRIES = ((0x01, 6, 0), (0x02, 7, 2001), (0x04, 4, 0), (0x10, 7, 0), (0x20, 0, 0))
+ACL_VALUE = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in ACL_ENTRIES)
 
-    with mount_volume(cluster, "out", "--read-only") as reader:
-        assert (reader.path / "file").stat().st_mode & 0o777 == 0o640
+
+@pytest.mark.parametrize("options", ["", ",no-staging"])
+@pytest.mark.parametrize("name, attribute_name", [
+    ("file", "system.posix_acl_access"), (".", "system.posix_acl_default"), ("file", "security.a"),
+])
+def test_attribute_that_no_volume_stores_fails_the_job(
+    cluster, directory, name, attribute_name, options
+):
+    script = (f"import os; open('{directory}/file', 'w').close();"
+              f"os.setxattr('{directory}/{name}', '{attribute_name}', {ACL_VALUE!r})")
+    result = run_job(cluster, directory, sys.executable, "-c", script, options=options, check=False)
+
+    assert result.returncode != 0 and b"not supported" in result.stderr, result.stderr
+    assert_unpublished(cluster)
 
 
 def test_file_beyond_a_limit_of_volumes_fails_the_job_and_is_named(cluster, directory):
@@ -234,11 +242,49 @@ def test_enospc_comes_from_the_call_and_not_from_the_import(cluster, directory, 
     assert cluster.get_volume_info("out")["sealed"]
 
 
-@mark_known_issue("a tmpfs does not show a refused fallocate")
-def test_refused_allocation_after_the_command_prevents_the_publication(cluster, directory):
-    script = 'exec 3> "$0/file"; (sleep 0.2; fallocate --length 1GiB "$0/file"; true) &'
+# The child outlives the command, and hides its ENOSPC while `ramvol run` cannot see the usage.
+IGNORED_REFUSAL_SCRIPT = """
+import errno, os, signal, sys, time
+descriptor = os.open(sys.argv[1] + "/file", os.O_CREAT | os.O_WRONLY)
+print("ready", flush=True)
+run_pid = int(sys.stdin.read())
+if os.fork() == 0:
+    time.sleep(1)  # Nothing shows when the job has seen its command's exit.
+    os.kill(run_pid, signal.SIGSTOP)
+    try:
+        if sys.argv[2] == "fallocate":
+            os.posix_fallocate(descriptor, 0, 1 << 40)
+        while True:
+            os.write(descriptor, bytes(1 << 20))
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        os.ftruncate(descriptor, 0)
+    finally:
+        os.kill(run_pid, signal.SIGCONT)
+"""
 
-    assert run_job(cluster, directory, "sh", "-c", script, directory, check=False).returncode == 1
+
+@pytest.mark.parametrize("call_name", ["fallocate", "write"])
+def test_ignored_refusal_after_the_command_prevents_the_publication(cluster, directory, call_name):
+    command = (sys.executable, "-c", IGNORED_REFUSAL_SCRIPT, directory, call_name)
+    job = WaitingJob(cluster, directory, command)
+    job.process.stdin.write(b"%d" % job.process.pid)
+    exit_code, log = job.finish_command()
+
+    assert (exit_code, "failed with ENOSPC" in log) == (1, True), log
+    assert_unpublished(cluster)
+
+
+@mark_known_issue("a tmpfs does not show the refused fallocate of a process outside the job")
+def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    with (directory / "file").open("wb") as file:
+        job.process.stdin.close()
+        time.sleep(1)  # Nothing shows when the job has seen its command's exit.
+        with assert_errno(errno.ENOSPC):
+            os.posix_fallocate(file.fileno(), 0, 1 << 40)
+
+    assert job.process.wait(60) == 1
 
 
 # A child keeps the file open where /proc/PID/fd does not show it.

@@ -1,7 +1,8 @@
-"""A writer whose clock has not counted its pause still considers its attachment valid."""
+"""A mount whose clock has not counted its pause still considers its attachment or lease valid."""
 
 import contextlib
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -23,13 +24,17 @@ def write_durably(path, data):
         os.fsync(file)
 
 
+def preload_stopped_clock(client):
+    client.environment["LD_PRELOAD"] = ":".join(
+        [*list_runtime_libraries(STOPPED_CLOCK_LIBRARY), str(STOPPED_CLOCK_LIBRARY)]
+    )
+
+
 def call_after_takeover(cluster, options, function):
     """Return the future of `function(path)` on a replaced writer, and the stored bytes."""
     cluster.create_volume("v")
     client = cluster.use_config(cluster.config_path)
-    client.environment["LD_PRELOAD"] = ":".join(
-        [*list_runtime_libraries(STOPPED_CLOCK_LIBRARY), str(STOPPED_CLOCK_LIBRARY)]
-    )
+    preload_stopped_clock(client)
     node_names = cluster.get_replica_nodes("v")
     with mount_volume(client, "v", *options) as writer, ThreadPoolExecutor() as executor:
         write_durably(writer.path / "file", b"old")
@@ -60,3 +65,30 @@ def test_write_is_refused(cluster, options):
 def test_read_has_no_old_data(cluster, options):
     future, _ = call_after_takeover(cluster, options, Path.read_bytes)
     assert isinstance(future.exception(), OSError) or future.result() == b"new"
+
+
+@mark_known_issue("a leased reader whose clock has stopped reads old data from memory")
+def test_leased_reader_has_no_old_data(start_cluster):
+    cluster = start_cluster(uses_namespaces=True)
+    cluster.create_volume("v")
+    reader_node = min(set(cluster.hosts) - set(cluster.get_replica_nodes("v")))
+    preload_stopped_clock(cluster.hosts[reader_node])
+    with (
+        mount_volume(cluster, "v") as writer,
+        mount_volume(cluster.hosts[reader_node], "v", "--read-only", "--lease-reads") as reader,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        write_durably(writer.path / "file", b"old")
+        with open(reader.path / "file", "rb", buffering=0) as file:
+            time.sleep(1)  # The lease is granted in the background.
+            assert os.pread(file.fileno(), 3, 0) == b"old"
+            with contextlib.ExitStack() as partition:
+                with pause_processes(reader.get_processes()):
+                    # A paused machine receives no packets, so the leader's notice is not queued.
+                    links = cluster.get_links_across([reader_node])
+                    partition.enter_context(cluster.drop_packets(links))
+                    write_durably(writer.path / "file", b"new")
+                    time.sleep(6)  # stopped_clock.cc omits only pauses of at least 6 s.
+                future = executor.submit(os.pread, file.fileno(), 3, 0)
+                wait([future], timeout=1)
+            assert isinstance(future.exception(), OSError) or future.result() == b"new"

@@ -20,12 +20,13 @@ bool has_hexadecimal_suffix(std::string_view name, std::string_view prefix) {
          std::ranges::all_of(name.substr(prefix.size(), kMinDigitCount), absl::ascii_isxdigit);
 }
 
-// The clones of caches, unpublished outputs, and the deleted volumes that remain as layers, have
+// The clones of caches, unpublished outputs, and the deleted or replaced volumes that remain, have
 // such names. They say nothing about the content, so a pattern that happens to match one must give
 // no access.
 bool is_generated_name(std::string_view name) {
   return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.") ||
-         has_hexadecimal_suffix(name, kUnpublishedNamePrefix);
+         has_hexadecimal_suffix(name, kUnpublishedNamePrefix) ||
+         has_hexadecimal_suffix(name, kReplacedNamePrefix);
 }
 
 Resource describe_volume(const Volume& volume) {
@@ -127,8 +128,21 @@ class RequestAuthorizer {
   }
 
   Result<void> authorize_publication(const control::PublishCacheRequest& request) const {
+    if (request.has_restored_publisher()) {
+      RAMVOL_RETURN_IF_ERROR(authorize(claims_, Action::kChangeCluster));
+    }
     RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.key()));
     return authorize_id(Action::kWrite, VolumeId{request.volume_id()});
+  }
+
+  Result<void> authorize_merge_lock(const control::MergeLockRequest& request) const {
+    RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.key()));
+    return authorize_id_unless_deleted(Action::kWrite, VolumeId{request.clone_id()});
+  }
+
+  Result<void> authorize_full_mark(const control::MarkFullVersionRequest& request) const {
+    RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.first_key()));
+    return authorize_key(Action::kRead, request.restored_key());
   }
 
   Result<void> authorize_publication(const control::PublishOutputRequest& request) const {
@@ -227,6 +241,10 @@ Result<void> authorize_request(ClusterState& state, const Claims& claims,
       return authorizer.authorize_name(Action::kRead, request.inspect_volume_name());
     case control::Request::kPublishCache:
       return authorizer.authorize_publication(request.publish_cache());
+    case control::Request::kAcquireMergeLock:
+      return authorizer.authorize_merge_lock(request.acquire_merge_lock());
+    case control::Request::kMarkFullVersion:
+      return authorizer.authorize_full_mark(request.mark_full_version());
     case control::Request::kFindCacheKey:
       return authorizer.authorize_key(Action::kRead, request.find_cache_key());
     case control::Request::kDeleteCache:
@@ -256,6 +274,9 @@ bool can_access_volume(ClusterState& state, const Claims& claims, Action action,
                        const Volume& volume) {
   if (is_authorized(claims, action, describe_volume(volume))) {
     return true;
+  }
+  if (const std::string& name = volume.lineage.replaced_name(); !name.empty()) {
+    return is_authorized(claims, action, {.tenant_id = volume.get_tenant_id(), .name = name});
   }
   const QualifiedName* key = state.get_caches().find_key(volume.volume_id);
   return key != nullptr && action != Action::kWrite &&

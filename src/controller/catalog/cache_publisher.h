@@ -14,15 +14,15 @@ bool was_published(ClusterState& state, VolumeId volume_id);
 // Fails unless the volume is of that tenant and a replica has reported its seal, and if one of
 // the keys that the volume watches was deleted after its creation.
 Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,
-                             const control::PublishCacheRequest& request);
+                             const control::PublishCacheRequest& request, Time now);
 
 Result<const control::CacheRecord*> find_cache(ClusterState& state, const QualifiedName& key);
 
 // Also ends the publications of the clones that watch the key, even if that is absent. Does nothing
 // if a job that started after the request's lookup has published the absent key, since an earlier
-// attempt may have deleted it before that. Fails only for `spares_later_version`.
-Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
-                          const control::DeleteCacheRequest& request);
+// attempt may have deleted it before that.
+void delete_cache(ClusterState& state, TenantId tenant_id,
+                  const control::DeleteCacheRequest& request);
 
 // Deletes `key`, which exists.
 void erase_cache(ClusterState& state, const QualifiedName& key);

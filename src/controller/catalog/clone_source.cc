@@ -11,6 +11,7 @@
 #include "control/limits.h"
 #include "control/state_names.h"
 #include "controller/catalog/cache_publisher.h"
+#include "controller/catalog/full_versions.h"
 #include "controller/catalog/key_prefixes.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/state/layer_health.h"
@@ -73,6 +74,13 @@ std::uint64_t get_min_clone_bytes(const Volume& parent) {
   return std::min(parent.parameters.size_bytes, 2 * parent.live_bytes.value_or(kMaxStreamBytes));
 }
 
+std::uint64_t select_clone_bytes(const Volume& parent, const control::CloneSource& source) {
+  const std::uint64_t size_bytes = source.size_bytes();
+  return size_bytes != 0 && size_bytes >= get_min_clone_bytes(parent)
+             ? size_bytes
+             : parent.parameters.size_bytes;
+}
+
 void set_clone_parameters(control::CreateVolumeRequest& request, std::uint64_t size_bytes,
                           const control::Lineage& lineage) {
   auto parameters = decode_record<VolumeParameters>(request.parameters());
@@ -89,10 +97,7 @@ control::Lineage inherit_from(const Volume& parent, control::CreateVolumeRequest
   }
   lineage.add_layer_ids(get_value(parent.volume_id));
   lineage.set_inherited_bytes(parent.live_bytes.value_or(0));
-  const std::uint64_t size_bytes = request.source().size_bytes();
-  const bool is_size_usable = size_bytes != 0 && size_bytes >= get_min_clone_bytes(parent);
-  set_clone_parameters(request, is_size_usable ? size_bytes : parent.parameters.size_bytes,
-                       lineage);
+  set_clone_parameters(request, select_clone_bytes(parent, request.source()), lineage);
   request.mutable_label()->set_possibly_incomplete(parent.label.possibly_incomplete());
   return lineage;
 }
@@ -144,6 +149,16 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     if (version == nullptr) {
       continue;
     }
+    // The later keys usually have earlier versions of the same files, which are nearly as full.
+    if (const std::uint64_t size_bytes = select_clone_bytes(*version, request.source());
+        is_version_full(*state.get_caches().find_record(key), request.source(), size_bytes)) {
+      control::Lineage lineage = make_empty_lineage(request, skipped_key_bits);
+      lineage.set_full_key(key.name);
+      if (request.source().size_bytes() == 0) {
+        set_clone_parameters(request, size_bytes, lineage);
+      }
+      return lineage;
+    }
     if (should_wait_for_parent(state, *version, timing)) {
       return std::nullopt;
     }
@@ -156,10 +171,25 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
       if (index != 0) {
         lineage.add_watched_keys(key.name);
       }
+      // No prefix selects a version whose publisher could not write the first key. A job that names
+      // such a version trusts it, and so does not inherit its limits.
+      if (const control::CacheRecord* record = state.get_caches().find_record(key);
+          !record->has_unrestricted_publisher() &&
+          (index == 0 || could_publisher_write(*record, request.source().cache_keys(0)))) {
+        *lineage.mutable_inherited_publisher_patterns() = record->publisher_patterns();
+      }
       return lineage;
+    }
+    if (request.source().job_kind() == control::JOB_NONE) {
+      return make_error(ErrorCode::kNoQuorum, "the version of cache key={} is not usable: {}",
+                        key.name, check_parent(state, *version, timing.now).error().message);
     }
     mark_rare_branch("root.skip_version");
     skipped_key_bits |= 1U << index;
+  }
+  if (request.source().job_kind() == control::JOB_NONE && !request.source().cache_keys().empty()) {
+    return make_error(ErrorCode::kNotFound, "cache key={} has no version",
+                      request.source().cache_keys(0));
   }
   return make_empty_lineage(request, skipped_key_bits);
 }
@@ -246,6 +276,12 @@ void describe_restoration(ClusterState& state, const control::CloneSource& sourc
                                  : key);
     }
     ++index;
+  }
+  if (!lineage.full_key().empty()) {
+    route.add_warnings(fmt::format(
+        "this job starts empty, because the version of cache key={} has left an earlier job no "
+        "space; a larger size= restores it",
+        lineage.full_key()));
   }
   if (route.has_restored_key() && source.size_bytes() != 0 &&
       source.size_bytes() != volume.parameters.size_bytes) {

@@ -47,7 +47,7 @@ bool EvictionPlan::add_next_key(TenantId tenant_id) {
 // silent nodes are gone can complete the inventory, so only a version of a cache is evicted then.
 bool EvictionPlan::may_have_unreported_clone(const Volume& volume) const {
   return state_.is_from_earlier_epoch(volume.volume_id) &&
-         !(state_.has_complete_inventory() &&
+         !(state_.knows_all_clones() &&
            (volume.lineage.is_published() || volume.lineage.is_deleted_on_request()));
 }
 

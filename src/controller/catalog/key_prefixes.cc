@@ -1,8 +1,10 @@
 #include "controller/catalog/key_prefixes.h"
 
 #include <algorithm>
+#include <set>
 
 #include "auth/authorization.h"
+#include "auth/claims_codec.h"
 #include "control/limits.h"
 
 namespace ramvol {
@@ -11,6 +13,8 @@ namespace {
 // Keeps a key's record within a page. An omitted pattern only hides the version from some prefixes.
 constexpr std::size_t kMaxPublisherPatternBytes = 1024;
 
+}  // namespace
+
 bool could_publisher_write(const control::CacheRecord& record, const std::string& key) {
   return record.has_unrestricted_publisher() ||
          std::ranges::any_of(record.publisher_patterns(), [&](const std::string& pattern) {
@@ -18,15 +22,52 @@ bool could_publisher_write(const control::CacheRecord& record, const std::string
          });
 }
 
-}  // namespace
+control::CachePublisher describe_publisher(const Claims& claims, TenantId tenant_id) {
+  control::CachePublisher publisher;
+  publisher.set_is_unrestricted(
+      is_authorized(claims, Action::kAccessAllNames, {.tenant_id = tenant_id}));
+  publisher.mutable_patterns()->Add(claims.write_patterns.begin(), claims.write_patterns.end());
+  return publisher;
+}
 
-void record_publisher(const Claims& publisher, control::CacheRecord& record) {
-  record.set_has_unrestricted_publisher(is_authorized(publisher, Action::kAccessAllNames,
-                                                      {.tenant_id = TenantId{record.tenant_id()}}));
+// A pattern that matches the text of another one also matches every key of that one.
+void restrict_publisher(const Volume& clone, const std::string& key,
+                        control::CachePublisher& publisher) {
+  const auto& inherited_patterns = clone.lineage.inherited_publisher_patterns();
+  if (inherited_patterns.empty()) {
+    return;
+  }
+  if (publisher.is_unrestricted()) {
+    publisher.clear_patterns();
+    publisher.add_patterns(std::string("*"));  // GCC 12 gives a false warning for a literal.
+  }
+  std::set<std::string> patterns;
+  for (const std::string& own_pattern : publisher.patterns()) {
+    for (const std::string& inherited_pattern : inherited_patterns) {
+      if (matches_pattern(own_pattern, inherited_pattern)) {
+        patterns.insert(inherited_pattern);
+      } else if (matches_pattern(inherited_pattern, own_pattern)) {
+        patterns.insert(own_pattern);
+      }
+    }
+  }
+  if (patterns.empty()) {
+    patterns.insert(
+        key);  // Without any, the next publication would take the publisher for unknown.
+  }
+  publisher.Clear();
+  for (const std::string& pattern : patterns) {
+    publisher.add_patterns(pattern);
+  }
+}
+
+void record_publisher(const control::CachePublisher& publisher, control::CacheRecord& record) {
+  record.set_has_unrestricted_publisher(publisher.is_unrestricted());
   std::size_t pattern_bytes = 0;
-  for (const std::string& pattern : publisher.write_patterns) {
+  for (const std::string& pattern : publisher.patterns()) {
     pattern_bytes += pattern.size();
-    if (pattern_bytes <= kMaxPublisherPatternBytes) {
+    if (pattern_bytes <= kMaxPublisherPatternBytes &&
+        std::cmp_less(record.publisher_patterns_size(), kMaxPatternCount)) {
       record.add_publisher_patterns(pattern);
     }
   }

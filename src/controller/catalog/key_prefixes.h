@@ -4,11 +4,21 @@
 
 #include "base/principal.h"
 #include "controller/catalog/cache_table.h"
+#include "controller/state/volume.h"
 
 namespace ramvol {
 
+bool could_publisher_write(const control::CacheRecord& record, const std::string& key);
+
+control::CachePublisher describe_publisher(const Claims& claims, TenantId tenant_id);
+
+// Leaves the `publisher` of `key` only the rights in Lineage::inherited_publisher_patterns of
+// `clone`. A trusted job would otherwise pass the files of a pull request on to `main`.
+void restrict_publisher(const Volume& clone, const std::string& key,
+                        control::CachePublisher& publisher);
+
 // Stores in `record` which keys its publisher may write.
-void record_publisher(const Claims& publisher, control::CacheRecord& record);
+void record_publisher(const control::CachePublisher& publisher, control::CacheRecord& record);
 
 // Returns `key` itself unless it is a prefix. Otherwise returns the key of the latest such
 // publication, other than `first_key`, or `key` if there is none.

@@ -154,7 +154,7 @@ Result<VolumeId> publish_or_abort_output(ControllerContext& context, TenantId te
     }
     if (Volume* holder = state.find_volume_by_name({tenant_id, request.name()})) {
       mark_rare_branch("root.replace_volume");
-      delete_volume_on_request(state, *holder);
+      replace_volume(state, *holder);
     }
     const std::uint64_t publication_id = state.allocate_sequence();
     state.update_volume(*output, [&] {

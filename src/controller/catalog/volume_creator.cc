@@ -249,9 +249,11 @@ bool VolumeCreator::start_plan(Creation& creation) {
   } else {
     refusal = place_volume(creation, **lineage);
     // No plan evicts the new clone's own layers. If only those are in the way, every job with that
-    // key would fail, so this one evicts them and starts empty.
+    // key would fail, so this one evicts them and starts empty. An export or a merge fails instead.
     if (!refusal && refusal.error().code == ErrorCode::kNoSpace &&
-        (*lineage)->has_restored_key_index()) {
+        (*lineage)->has_restored_key_index() &&
+        waiter.request.source().job_kind() != control::JOB_NONE) {
+      waiter.lacks_space_for_version = true;
       refusal = place_volume(creation,
                              make_empty_lineage(waiter.request, (*lineage)->skipped_key_bits()));
     }
@@ -362,8 +364,18 @@ void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
     } else if (is_created || accepts_existing) {
       control::Route route = context_.make_route(volume);
       route.set_is_created(is_created);
+      if (is_created && !waiter.request.source().cache_keys().empty() &&
+          waiter.request.source().job_kind() != control::JOB_NONE) {
+        state_.get_tenants().count_cache_restore(volume);
+      }
       describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),
                            route);
+      if (waiter.lacks_space_for_version && !route.has_restored_key()) {
+        route.add_warnings(fmt::format(
+            "cache key={} starts empty, because the cluster or the tenant's quota has no space for "
+            "a clone beside its version, which may have been evicted",
+            waiter.request.source().cache_keys(0)));
+      }
       context_.respond_with_route(waiter.origin, std::move(route));
     } else {
       context_.respond_done(waiter.origin,

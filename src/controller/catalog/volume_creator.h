@@ -36,6 +36,7 @@ class VolumeCreator {
     control::CreateVolumeRequest request;
     Time deadline;
     Time shrink_deadline;
+    bool lacks_space_for_version = false;  // Of a cache, so its clone starts empty.
   };
 
   // Everything that concerns one name. The first waiter decides the parameters of a new plan.

@@ -5,6 +5,8 @@
 #include "base/coverage.h"
 #include "base/feature_level.h"
 #include "control/encoding.h"
+#include "control/limits.h"
+#include "wire/replacement_marker.h"
 
 namespace ramvol {
 namespace {
@@ -17,7 +19,7 @@ bool may_have_unknown_clone(const ClusterState& state, const Volume& volume) {
                             !volume.lineage.was_unsealed() && !is_unsealed_for_good;
   return may_be_layer && state.get_feature_level() >= kCloneFeatureLevel &&
          state.is_from_earlier_epoch(volume.volume_id) &&
-         !(volume.lineage.is_deleted_on_request() && state.has_complete_inventory());
+         !(volume.lineage.is_deleted_on_request() && state.knows_all_clones());
 }
 
 bool may_have_reference(ClusterState& state, const Volume& volume) {
@@ -100,6 +102,30 @@ void delete_volume_on_request(ClusterState& state, Volume& volume) {
   delete_volume(state, volume);
 }
 
+// Its readers hold the new ttl, so its group retires it soon after the last of them.
+void replace_volume(ClusterState& state, Volume& volume) {
+  const std::string name = fmt::format("{}{:x}", kReplacedNamePrefix, get_value(volume.volume_id));
+  if (!volume.is_sealed || volume.is_retired || volume.phase != control::PHASE_ACTIVE ||
+      volume.parameters.is_deleted != 0 || volume.lineage.is_published() ||
+      state.find_volume_by_name(volume.qualify_name(name)) != nullptr) {
+    return delete_volume_on_request(state, volume);
+  }
+  record_name_end(state, volume, state.get_next_sequence());
+  for (PlacedReplica& replica : volume.replicas) {
+    replica.label_session_id = kNoConnection;
+  }
+  state.update_volume(volume, [&] {
+    volume.lineage.set_replaced_name(volume.get_name());
+    volume.lineage.set_is_renamed(true);
+    volume.label.set_name(name);
+    volume.parameters.ttl = kReplacedVolumeTtl;
+    if (state.is_from_earlier_epoch(volume.volume_id)) {
+      volume.lineage.set_has_own_ttl(true);
+      volume.lineage.set_is_deleted_on_request(true);
+    }
+  });
+}
+
 void mark_looked_up(ClusterState& state, Volume& volume) {
   if (state.is_from_earlier_epoch(volume.volume_id) && !volume.lineage.was_looked_up()) {
     state.update_volume(volume, [&] { volume.lineage.set_was_looked_up(true); });
@@ -111,6 +137,7 @@ void mark_published(ClusterState& state, Volume& volume) {
     state.update_volume(volume, [&] {
       volume.lineage.set_is_published(true);
       volume.lineage.clear_watched_keys();
+      volume.lineage.clear_inherited_publisher_patterns();
       volume.parameters.ttl = {};
     });
   }

@@ -29,10 +29,8 @@ void Inviter::handle_frame(ConnectionId connection_id, const Frame& frame) {
   const bool has_result = connections_.at(connection_id).invited_node == nullptr;
   if (envelope && envelope->has_response() && !has_result) {
     finish_invitation(connection_id, envelope->response());
-  } else if (envelope && envelope->has_report() && has_result) {
-    handlers_.handle_report(connection_id, envelope->report());
-  } else if (envelope && envelope->caller().caller_id() != 0 && has_result) {
-    handlers_.handle_forwarded_request(connection_id, *envelope);
+  } else if (envelope && has_result) {
+    handlers_.handle_session_envelope(connection_id, *envelope);
   }
 }
 

@@ -16,8 +16,7 @@ class Inviter final : private ConnectionHandler {
   // None is called inside a method of the Inviter.
   struct Handlers {
     std::function<void(Node&, const RpcResult&)> handle_result;  // Once for each invitation.
-    std::function<void(ConnectionId, const control::NodeReport&)> handle_report;
-    std::function<void(ConnectionId, control::Envelope&)> handle_forwarded_request;
+    std::function<void(ConnectionId, control::Envelope&)> handle_session_envelope;
     std::function<void(ConnectionId)> handle_close;
   };
 

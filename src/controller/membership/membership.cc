@@ -21,8 +21,7 @@ Membership::Membership(ControllerContext& context, control::ClusterView view)
     : context_(context),
       state_(context.state),
       inviter_(context, {std::bind_front(&Membership::handle_probe_result, this),
-                         std::bind_front(&Membership::handle_report, this),
-                         std::ref(request_handler), std::ref(close_handler)}),
+                         std::ref(envelope_handler), std::ref(close_handler)}),
       invitations_(context, context.tuning.max_active_invitations,
                    std::bind_front(&Membership::invite_node, this)),
       inventory_pages_(context, context.tuning.max_active_inventory_pages,
@@ -114,7 +113,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   if (report.has_directory_digest()) {
     control::NodeCommand command;
     *command.mutable_node_directory() = make_node_directory(state_, report.directory_digest());
-    send_node_command(context_.runtime, connection_id, std::move(command));
+    context_.streams.send_command(connection_id, std::move(command));
   }
   control::NodeCommand answer;
   report_observer(*node, report, is_first_report, answer);
@@ -129,7 +128,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
         now - ControlTuning::kLeaderConfirmationTimeout < context_.answer_time) {
       *envelope.mutable_leader_status() = context_.get_leader_status();
     }
-    send_envelope(context_.runtime, connection_id, envelope);
+    context_.streams.send_envelope(connection_id, envelope);
   }
 }
 
@@ -138,7 +137,7 @@ Node* Membership::open_session(ConnectionId connection_id,
   if (registration.cluster_id() != view_.cluster_id() || registration.epoch() != view_.epoch()) {
     control::NodeCommand command;
     *command.mutable_redirect() = get_view();
-    send_node_command(context_.runtime, connection_id, std::move(command));
+    context_.streams.send_command(connection_id, std::move(command));
     return nullptr;
   }
   if (const Result<void> check = check_node_release(registration); !check) {
@@ -294,7 +293,7 @@ bool Membership::request_inventory_page(Node& node) {
   }
   control::NodeCommand command;
   command.mutable_list_replicas();
-  send_node_command(context_.runtime, node.session_id, std::move(command));
+  context_.streams.send_command(node.session_id, std::move(command));
   return true;
 }
 
@@ -312,7 +311,7 @@ void Membership::reject_session(ConnectionId connection_id, const std::string& r
   command.mutable_rejection()->set_reason(reason);
   command.mutable_rejection()->set_is_permanent(is_permanent);
   auto send = [this, connection_id, command = std::move(command)] {
-    send_node_command(context_.runtime, connection_id, command);
+    context_.streams.send_command(connection_id, command);
   };
   if (is_permanent) {
     context_.store.run_after_commit(std::move(send));
@@ -350,7 +349,7 @@ void Membership::end_sessions() {
   control::NodeCommand command;
   command.mutable_redirect();
   for (const auto& [connection_id, node] : sessions_) {
-    send_node_command(context_.runtime, connection_id, command);
+    context_.streams.send_command(connection_id, command);
   }
 }
 

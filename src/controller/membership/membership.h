@@ -61,7 +61,7 @@ class Membership {
   ViewObserver view_observer;
   // These two get the events of the sessions that this leader has opened. The second must call
   // handle_close().
-  std::function<void(ConnectionId, control::Envelope&)> request_handler;
+  std::function<void(ConnectionId, control::Envelope&)> envelope_handler;
   std::function<void(ConnectionId)> close_handler;
   std::function<void(Node&)> registration_observer;
   std::function<void(Node&, const control::NodeReport&, bool is_first_report,

@@ -29,8 +29,7 @@ void start_peer_survey(ControllerContext& context, const Node& node, const Addre
   command.mutable_probe_peer()->set_address(node.record.address());
   const std::size_t first_index = context.runtime.generate_random() % peers.size();
   for (std::size_t count = 0; count < kSurveyedPeerCount; ++count) {
-    send_node_command(context.runtime, peers[(first_index + count) % peers.size()]->session_id,
-                      command);
+    context.streams.send_command(peers[(first_index + count) % peers.size()]->session_id, command);
   }
 }
 

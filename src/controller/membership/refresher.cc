@@ -1,5 +1,6 @@
 #include "controller/membership/refresher.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/control_tuning.h"
@@ -19,7 +20,19 @@ void Refresher::run_after_refresh(const std::vector<Node*>& nodes,
                                     membership_.request_refresh(*node, volume_id));
     }
   }
-  context_.timers.schedule(ControlTuning::kRefreshTimeout, [] {});  // Wakes the loop.
+  schedule_timeout();
+}
+
+// The timer only wakes the loop. The deadlines are in ascending order.
+void Refresher::schedule_timeout() {
+  if (context_.timers.is_pending(timeout_timer_)) {
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  const auto wait = std::ranges::upper_bound(waits_, now, {}, &Wait::deadline);
+  if (wait != waits_.end()) {
+    timeout_timer_ = context_.timers.schedule_at(wait->deadline, [this] { schedule_timeout(); });
+  }
 }
 
 bool Refresher::is_ready(Wait& wait) const {

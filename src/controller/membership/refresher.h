@@ -33,10 +33,12 @@ class Refresher {
   };
 
   bool is_ready(Wait& wait) const;
+  void schedule_timeout();
 
   ControllerContext& context_;
   Membership& membership_;
   std::list<Wait> waits_;
+  TimerId timeout_timer_;
 };
 
 }  // namespace ramvol

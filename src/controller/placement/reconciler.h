@@ -22,7 +22,7 @@ class Reconciler {
   void reconcile_dirty_volumes(WorkClass work_class, Time deadline);
 
   // The active volumes in `state` as of their last reconciliation, without the root group.
-  [[nodiscard]] const std::set<VolumeId>& get_volume_ids(control::VolumeState state) const {
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_volume_ids(control::VolumeState state) const {
     return volume_ids_by_state_[state];
   }
   [[nodiscard]] const std::set<VolumeId>& get_nearly_full_ids() const { return nearly_full_ids_; }
@@ -43,7 +43,7 @@ class Reconciler {
   VolumeCreator& creator_;
   Rebuilder& rebuilder_;
   DeletedRecords deleted_records_{context_};
-  std::array<std::set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
+  std::array<absl::btree_set<VolumeId>, control::VolumeState_ARRAYSIZE> volume_ids_by_state_;
   std::set<VolumeId> nearly_full_ids_;
   std::set<VolumeId> revisited_ids_;  // Volumes whose command may have to be repeated.
   std::deque<std::pair<Time, VolumeId>> grace_deadlines_;  // Of volumes without a leader.

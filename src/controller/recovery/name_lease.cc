@@ -35,6 +35,11 @@ std::vector<Incarnation> list_incarnations(const control::GrantorSet& set) {
   return incarnations;
 }
 
+// The next recovery then trusts neither its keys nor its count of nodes.
+bool has_incomplete_history(const ClusterState& state) {
+  return state.has_missed_key_change() || state.may_have_uncounted_nodes();
+}
+
 }  // namespace
 
 NameLease::NameLease(ControllerContext& context) : context_(context), state_(context.state) {
@@ -134,7 +139,7 @@ void NameLease::send_request(Node& node) {
 
 void NameLease::store_set(control::GrantorSet set) {
   set.set_version(state_.allocate_sequence());
-  set.set_has_missed_key_change(state_.has_missed_key_change());
+  set.set_has_missed_key_change(has_incomplete_history(state_));
   set.set_node_count(state_.get_recovery_node_count());
   std::map<Incarnation, Grant> grants;
   for (const Incarnation& incarnation : list_incarnations(set)) {
@@ -166,7 +171,7 @@ void NameLease::update_grantors() {
   if (std::exchange(node_version_, state_.get_node_version()) != node_version_) {
     extend_lease();
   }
-  if (get_set().has_missed_key_change() != state_.has_missed_key_change()) {
+  if (get_set().has_missed_key_change() != has_incomplete_history(state_)) {
     store_set(get_set());
   }
   const bool has_pending_change =

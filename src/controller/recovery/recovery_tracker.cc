@@ -22,6 +22,8 @@ RecoveryTracker::RecoveryTracker(ControllerContext& context, control::ClusterVie
       clock_(5 * kRecoveryUpdateInterval) {
   clock_.advance(context_.runtime.get_time());
   start_time_ = clock_.get_elapsed();
+  // The count is in the set of grantors. A recovery restores keys only if it has the latest set.
+  state_.set_previous_node_count_proven(view_.restores_keys());
   update_recovery();
 }
 
@@ -49,7 +51,7 @@ void RecoveryTracker::handle_registration(Node& node) {
 }
 
 void RecoveryTracker::remove_unknown_nodes() {
-  if (!state_.has_complete_inventory()) {
+  if (!state_.knows_all_clones()) {
     control::RecoveryRecord recovery = state_.get_recovery();
     recovery.set_ignores_unknown_nodes(true);
     state_.set_recovery(recovery);

@@ -36,6 +36,10 @@ typename Map::mapped_type find_pointer(const Map& index, const typename Map::key
   return entry == index.end() ? nullptr : entry->second;
 }
 
+std::size_t hash_request_key(TenantId tenant_id, const std::string& request_key) {
+  return std::hash<std::string>()(request_key) ^ get_value(tenant_id);
+}
+
 void account_leader(Volume& volume, int sign) {
   if (const PlacedReplica* leader = volume.find_replica(volume.leader_hint)) {
     add_if(volume.phase != control::PHASE_DELETED, leader->node->leader_count, sign);
@@ -147,6 +151,7 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
     }
   }
   account_volume(volume, 1);
+  index_volume(volume);
   mark_dirty(volume);
 }
 
@@ -163,8 +168,8 @@ void ClusterState::store_node(Node& node) {
 }
 
 void ClusterState::store_volume(Volume& volume) {
-  control::RootRecord root_record;
-  control::VolumeRecord& record = *root_record.mutable_volume();
+  control::VolumeRecord& record = *volume_record_.mutable_volume();
+  record.clear_replicas();
   record.set_volume_id(get_value(volume.volume_id));
   *record.mutable_label() = volume.label;
   record.set_parameters(encode_record(volume.parameters));
@@ -177,6 +182,8 @@ void ClusterState::store_volume(Volume& volume) {
   record.set_next_replica_id(volume.next_replica_id);
   if (volume.lineage.ByteSizeLong() != 0) {
     *record.mutable_lineage() = volume.lineage;
+  } else {
+    record.clear_lineage();
   }
   for (const PlacedReplica& replica : volume.replicas) {
     control::ReplicaRecord& stored = *record.add_replicas();
@@ -188,7 +195,8 @@ void ClusterState::store_volume(Volume& volume) {
       stored.set_member_flags(*replica.member_flags);
     }
   }
-  store_.put_record(volume.location, root_record.SerializeAsString());
+  volume_record_.SerializeToString(&volume_record_bytes_);
+  store_.put_record(volume.location, volume_record_bytes_);
 }
 
 void ClusterState::randomize_sequence(std::uint64_t random_bits) {
@@ -243,10 +251,10 @@ void ClusterState::set_upgrade(control::UpgradeRecord upgrade) {
 }
 
 void ClusterState::set_recovery(const control::RecoveryRecord& recovery) {
-  const bool was_complete = has_complete_inventory();
+  const auto previous_knowledge = std::pair(has_complete_inventory(), knows_all_clones());
   *record_.mutable_recovery() = recovery;
   store_cluster_record();
-  if (has_complete_inventory() != was_complete) {
+  if (std::pair(has_complete_inventory(), knows_all_clones()) != previous_knowledge) {
     ++view_version_;
     reassess_inherited_volumes();
   }
@@ -419,15 +427,16 @@ Volume* ClusterState::find_volume_by_name(const QualifiedName& name) {
 
 Volume* ClusterState::find_deleted_volume(const std::string& request_key,
                                           const QualifiedName& name) {
-  const QualifiedName qualified_key{name.tenant_id, request_key};
-  const auto entry = deleted_request_keys_.lower_bound({qualified_key, {}});
-  Volume* volume = entry == deleted_request_keys_.end() || entry->first != qualified_key
-                       ? nullptr
-                       : find_volume(entry->second);
-  return volume != nullptr &&
-                 (volume->get_name() == name.name || volume->parameters.is_deleted != 0)
-             ? volume
-             : nullptr;
+  const std::size_t hash = hash_request_key(name.tenant_id, request_key);
+  for (auto entry = deleted_request_keys_.lower_bound({hash, {}});
+       entry != deleted_request_keys_.end() && entry->first == hash; ++entry) {
+    if (Volume* volume = find_volume(entry->second);
+        volume->get_tenant_id() == name.tenant_id && volume->request_key == request_key) {
+      return volume->get_name() == name.name || volume->parameters.is_deleted != 0 ? volume
+                                                                                   : nullptr;
+    }
+  }
+  return nullptr;
 }
 
 const Volume& ClusterState::get_root_volume() {
@@ -439,6 +448,7 @@ Volume& ClusterState::add_volume(Volume volume) {
   const auto entry = volumes_.emplace_hint(volumes_.end(), volume.volume_id, std::move(volume));
   RAMVOL_CHECK(volumes_by_id_.emplace(entry->first, &entry->second).second);
   account_volume(entry->second, 1);
+  index_volume(entry->second);
   store_volume(entry->second);
   mark_dirty(entry->second);
   return entry->second;
@@ -461,17 +471,48 @@ void ClusterState::index_version(Volume& volume, int sign) {
   versions_by_size_.emplace(volume.indexed_version_bytes, volume.volume_id);
 }
 
+void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_nodes) {
+  const bool has_name = !volume.is_root() && volume.phase != control::PHASE_DELETED;
+  if (volume.name_entry && (!has_name || (*volume.name_entry)->first.name != volume.get_name() ||
+                            (*volume.name_entry)->first.tenant_id != volume.get_tenant_id())) {
+    volumes_by_name_.erase(*std::exchange(volume.name_entry, std::nullopt));
+  }
+  if (has_name && !volume.name_entry) {
+    const auto [entry, is_new] =
+        volumes_by_name_.emplace(get_qualified_name(volume.label), &volume);
+    RAMVOL_CHECK(is_new, "another volume has name={}", volume.get_name());
+    volume.name_entry = entry;
+  }
+
+  const auto hash =
+      volume.answers_retries
+          ? std::optional(hash_request_key(volume.get_tenant_id(), volume.request_key))
+          : std::nullopt;
+  if (const auto previous_hash = std::exchange(volume.request_key_hash, hash);
+      previous_hash != hash) {
+    if (previous_hash) {
+      deleted_request_keys_.erase({*previous_hash, volume.volume_id});
+    }
+    if (hash) {
+      deleted_request_keys_.emplace(*hash, volume.volume_id);
+    }
+  }
+
+  for (Node* node : previous_nodes) {
+    if (std::ranges::count(volume.replicas, node, &PlacedReplica::node) == 0) {
+      node->volume_ids.erase(volume.volume_id);
+    }
+  }
+  for (const PlacedReplica& replica : volume.replicas) {
+    if (std::ranges::count(previous_nodes, replica.node) == 0) {
+      replica.node->volume_ids.insert(volume.volume_id);
+    }
+  }
+}
+
 void ClusterState::account_volume(Volume& volume, int sign) {
   tenants_.account_volume(volume, sign);
   index_version(volume, sign);
-  if (!volume.is_root() && volume.phase != control::PHASE_DELETED) {
-    update_index(volumes_by_name_, get_qualified_name(volume.label), &volume, sign);
-  }
-  if (volume.answers_retries && sign > 0) {
-    deleted_request_keys_.emplace(volume.qualify_name(volume.request_key), volume.volume_id);
-  } else if (volume.answers_retries) {
-    deleted_request_keys_.erase({volume.qualify_name(volume.request_key), volume.volume_id});
-  }
   if (volume.phase != control::PHASE_DELETED && !volume.lineage.is_published()) {
     for (const std::string& key : volume.lineage.watched_keys()) {
       sign > 0 ? key_deletions_.add_watcher(volume.qualify_name(key), volume.volume_id)
@@ -507,11 +548,6 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     add_if(!is_removed && volume.is_cache_data(), node.cache_bytes, sign, reservation_bytes);
     add_if(!is_removed && !volume.is_stalled && replica.is_target() && !replica.is_voter(),
            node.copy_count, sign);
-    if (sign > 0) {
-      node.volume_ids.insert(volume.volume_id);
-    } else {
-      node.volume_ids.erase(volume.volume_id);
-    }
     if (volume.is_root()) {
       node.has_root_replica = sign > 0;
     }
@@ -521,9 +557,12 @@ void ClusterState::account_volume(Volume& volume, int sign) {
 void ClusterState::update_volume(Volume& volume, const std::function<void()>& change) {
   const VolumeParameters previous_parameters = volume.parameters;
   const std::vector<VolumeId> previous_layer_ids = volume.get_layer_ids();
+  absl::InlinedVector<Node*, kMaxMembers> previous_nodes;
+  std::ranges::transform(volume.replicas, std::back_inserter(previous_nodes), &PlacedReplica::node);
   account_volume(volume, -1);
   change();
   account_volume(volume, 1);
+  index_volume(volume, previous_nodes);
   for (const VolumeId layer_id : previous_layer_ids) {
     if (Volume* layer = find_volume(layer_id); layer && !clone_ids_by_layer_.contains(layer_id)) {
       mark_dirty(*layer);
@@ -570,6 +609,8 @@ void ClusterState::set_leader_hint(Volume& volume, ReplicaId leader_hint) {
 
 void ClusterState::erase_volume(Volume& volume) {
   RAMVOL_CHECK(volume.phase == control::PHASE_DELETED && volume.replicas.empty());
+  volume.answers_retries = false;
+  index_volume(volume);
   store_.erase_record(volume.location);
   volumes_by_id_.erase(volume.volume_id);
   volumes_.erase(VolumeId(volume.volume_id));

@@ -11,6 +11,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 
 #include "controller/access/access_table.h"
@@ -75,6 +76,17 @@ class ClusterState {
   [[nodiscard]] bool serves_names() const { return epoch_ == 1 || get_recovery().serves_names(); }
   [[nodiscard]] bool has_complete_inventory() const {
     return epoch_ == 1 || get_recovery().is_complete();
+  }
+  // Returns whether an earlier root may have added nodes that no answering node had heard of.
+  [[nodiscard]] bool may_have_uncounted_nodes() const {
+    return epoch_ > 1 && !is_previous_node_count_proven_ && !get_recovery().ignores_unknown_nodes();
+  }
+  // Only then may a layer of an earlier epoch be freed.
+  [[nodiscard]] bool knows_all_clones() const {
+    return has_complete_inventory() && !may_have_uncounted_nodes();
+  }
+  void set_previous_node_count_proven(bool is_proven) {
+    is_previous_node_count_proven_ = is_proven;
   }
   [[nodiscard]] bool frees_unknown_names() const {
     return has_complete_inventory() || get_recovery().frees_unknown_names();
@@ -196,6 +208,9 @@ class ClusterState {
   // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.
   void account_node(Node& node, int sign);
   void account_volume(Volume& volume, int sign);
+  // Updates only the entries that have changed, because each costs several cache misses.
+  // `previous_nodes` are those of its replicas before the change.
+  void index_volume(Volume& volume, std::span<Node* const> previous_nodes = {});
   void index_version(Volume& volume, int sign);
   void load_node(RecordLocation location, const control::NodeRecord& record);
   void load_volume(RecordLocation location, const control::VolumeRecord& record);
@@ -212,6 +227,7 @@ class ClusterState {
   control::GrantorSet grantor_set_;
   RecordLocation grantor_set_location_;
   bool may_hide_majority_ = true;
+  bool is_previous_node_count_proven_ = false;
 
   std::map<Incarnation, Node> nodes_;
   std::map<std::string, Node*> nodes_by_name_;
@@ -224,7 +240,8 @@ class ClusterState {
   std::map<VolumeId, Volume> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;  // A lookup in volumes_ misses the cache.
   std::map<QualifiedName, Volume*> volumes_by_name_;
-  absl::btree_set<std::pair<QualifiedName, VolumeId>> deleted_request_keys_;
+  absl::btree_set<std::pair<std::size_t, VolumeId>>
+      deleted_request_keys_;                                     // By hash_request_key().
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;         // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;    // Has no empty sets.
   std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;  // By Lineage::ended_key.
@@ -236,6 +253,10 @@ class ClusterState {
   AccessTable access_table_{store_, [this] { return allocate_sequence(); }};
   VersionIndex versions_by_size_;
   KeyDeletions key_deletions_{store_};
+
+  // store_volume() sets every field of these, and reuses their memory.
+  control::RootRecord volume_record_;
+  std::string volume_record_bytes_;
 };
 
 // Returns "<name>.<the first half of the incarnation>".

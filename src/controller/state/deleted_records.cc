@@ -19,12 +19,17 @@ void DeletedRecords::release_record(Volume& volume) {
   }
 }
 
-// The reconciler then releases the record again.
+// A replica may have been reported since the release. The reconciler then releases the record
+// again.
 void DeletedRecords::erase_record(VolumeId volume_id) {
   if (retained_ids_.erase(volume_id) != 0) {
     context_.state.forget_volume(volume_id);
     Volume& volume = *context_.state.find_volume(volume_id);
-    context_.state.update_volume(volume, [&] { volume.answers_retries = false; });
+    if (volume.replicas.empty()) {
+      context_.state.erase_volume(volume);
+    } else {
+      context_.state.update_volume(volume, [&] { volume.answers_retries = false; });
+    }
   }
 }
 

@@ -24,7 +24,7 @@ class DeletedRecords {
 
   ControllerContext& context_;
   std::deque<std::pair<Time, VolumeId>> deadlines_;
-  std::set<VolumeId> retained_ids_;
+  absl::btree_set<VolumeId> retained_ids_;
   TimerId erase_timer_;
 };
 

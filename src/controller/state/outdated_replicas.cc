@@ -1,6 +1,7 @@
 #include "controller/state/outdated_replicas.h"
 
 #include "control/limits.h"
+#include "wire/replacement_marker.h"
 
 namespace ramvol {
 namespace {
@@ -17,6 +18,8 @@ bool lacks_change(const Volume& volume, const PlacedReplica& replica, bool has_k
   }
   return (volume.parameters.is_deleted & ~observation->parameters.is_deleted) != 0 ||
          observation->parameters.privacy < volume.parameters.privacy ||
+         (volume.parameters.ttl == kReplacedVolumeTtl &&
+          observation->parameters.ttl % 1s != kReplacedVolumeTtl % 1s) ||
          (has_key && !observation->has_cache_key);
 }
 

@@ -57,11 +57,17 @@ void RecordPage::visit_records(
 }
 
 RecordPage::Range RecordPage::find_largest_gap() const {
+  // Each header gives the position of the next, so their cache misses would not overlap.
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (std::size_t offset = 0; offset < kPageSize; offset += kCacheLineBytes) {
+    __builtin_prefetch(&bytes_[offset]);
+  }
   Range largest_gap = get_gap(0);
-  visit_records([&](std::size_t offset, std::string_view record) {
-    const Range gap = get_gap(offset + kRecordHeaderBytes + record.size());
+  for (std::size_t offset = largest_gap.length; offset < kPageSize;) {
+    const Range gap = get_gap(offset + kRecordHeaderBytes + get_record(offset).size());
     largest_gap = std::ranges::max(largest_gap, gap, {}, &Range::length);
-  });
+    offset = gap.offset + gap.length;
+  }
   return largest_gap;
 }
 

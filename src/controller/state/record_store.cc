@@ -47,6 +47,12 @@ void RecordStore::put_record(RecordLocation& location, std::string_view record) 
     if (page.get_record(*location.offset) == record) {
       return;
     }
+    if (page.get_record(*location.offset).size() == record.size()) {  // Its gaps do not change.
+      page.write_record({*location.offset, kRecordHeaderBytes + record.size()}, record);
+      dirty_pages_.insert(location.page_index);
+      request_poll_();
+      return flush_if_batch_is_full();
+    }
     page.erase_record(*location.offset);
     gap = page.get_gap(*location.offset);
   }
@@ -105,9 +111,11 @@ void RecordStore::add_pages(std::size_t page_count) {
 
 void RecordStore::update_gap_index(std::uint32_t page_index) {
   Page& page = pages_[page_index];
-  pages_by_gap_length_.erase({page.largest_gap_length, page_index});
-  page.largest_gap_length = page.content.find_largest_gap().length;
-  pages_by_gap_length_.emplace(page.largest_gap_length, page_index);
+  const std::size_t gap_length = page.content.find_largest_gap().length;
+  if (gap_length != page.largest_gap_length) {
+    pages_by_gap_length_.erase({std::exchange(page.largest_gap_length, gap_length), page_index});
+    pages_by_gap_length_.emplace(gap_length, page_index);
+  }
 }
 
 void RecordStore::mark_dirty(std::uint32_t page_index) {

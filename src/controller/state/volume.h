@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -84,6 +85,9 @@ struct Volume {
 
   // Not stored.
   RecordLocation location;
+  // Its entries in the indexes of ClusterState.
+  std::optional<std::map<QualifiedName, Volume*>::iterator> name_entry;
+  std::optional<std::size_t> request_key_hash;
   ReplicaId leader_hint{};
   RaftTerm raft_term{};  // The highest for which a replica has reported a leader.
   WriterTerm writer_term{};

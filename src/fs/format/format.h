@@ -1,4 +1,4 @@
-// The layout of a files volume. docs/files.md describes it.
+// The layout of a files volume. docs/design/file-format.md describes it.
 //
 // Stream 0 holds the superblock, which names the current epoch. The journal of an epoch is a
 // sequence of checksummed frames: first a checkpoint that builds the whole tree, then one frame for

@@ -3,29 +3,22 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/limits.h>
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
+#include <sys/mman.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace ramvol {
 namespace {
 
-constexpr std::string_view kAccessAclName = "system.posix_acl_access";
-
 Timestamp convert_timespec(const timespec& time) { return {time.tv_sec, time.tv_nsec}; }
 
-// With an ACL, the group bits of a mode are the mask, which also covers the named users.
-std::uint32_t restrict_group_bits(std::uint32_t mode, Bytes acl) {
-  std::ignore = consume_record<posix_acl_xattr_header>(acl);
-  while (const auto entry = consume_record<posix_acl_xattr_entry>(acl)) {
-    if (entry->e_tag == ACL_GROUP_OBJ) {
-      mode &= ~S_IRWXG | entry->e_perm << 3;
-    }
-  }
-  return mode;
+// Returns whether a security module gives this attribute to every new file, as SELinux does.
+bool is_automatic_label(const std::string& name) {
+  const FileDescriptor file(memfd_create("label", MFD_CLOEXEC));
+  return fgetxattr(file.get(), name.c_str(), nullptr, 0) >= 0;
 }
 
 // The calls with a descriptor refuse O_PATH. Its link in /proc leads to the file itself, even if
@@ -49,20 +42,21 @@ Result<void> read_local_attributes(int descriptor, ImportedInode& inode) {
   names.resize(length - 1);
   std::string value(XATTR_SIZE_MAX, '\0');
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(names, '\0'))) {
-    if (name != kAccessAclName && !is_stored_attribute_name(name)) {
-      continue;
+    if (!is_stored_attribute_name(name)) {
+      if (is_automatic_label(name)) {
+        continue;
+      }
+      return make_error(ErrorCode::kInvalidArgument,
+                        "attribute={} is not supported, because a volume stores no ACL or security "
+                        "label; with the option no-staging, the call that sets it fails instead",
+                        quote_name(name));
     }
     length = is_open ? fgetxattr(descriptor, name.c_str(), value.data(), value.size())
                      : getxattr(path.c_str(), name.c_str(), value.data(), value.size());
     if (length < 0) {
       return make_system_error("getxattr " + quote_name(name));
     }
-    if (name == kAccessAclName) {
-      inode.attributes.mode =
-          restrict_group_bits(inode.attributes.mode, to_bytes(value).first(length));
-    } else {
-      inode.extended_attributes.emplace(name, value.substr(0, length));
-    }
+    inode.extended_attributes.emplace(name, value.substr(0, length));
   }
   return {};
 }

@@ -12,7 +12,7 @@ namespace ramvol {
 InodeAttributes convert_file_status(const struct stat& status);
 
 // `descriptor` is open for reading if it is a regular file or a directory, and otherwise has
-// O_PATH. A volume stores no ACL, so the mode then gives the group only what its own entry does.
+// O_PATH. Fails for an ACL, or another extended attribute that a volume does not store.
 Result<ImportedInode> read_local_inode(int descriptor, const struct stat& status);
 
 // Returns the parts of a regular file that are not holes. Their stream_id is 0.

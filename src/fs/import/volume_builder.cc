@@ -40,7 +40,6 @@ VolumeBuilder::DataReader make_memory_reader(std::uint64_t offset, const Bytes& 
 
 }  // namespace
 
-// The format {:?} of fmt 9.1 can fail an assertion on a truncated UTF-8 sequence.
 std::string quote_name(std::string_view name) {
   const std::string_view end = name.substr(name.size() - std::min(name.size(), kMaxNameBytes));
   return fmt::format("\"{}{}\"", end.size() < name.size() ? "..." : "",

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/coverage.h"
 #include "base/error.h"
+#include "fs/layers/change_log.h"
 #include "fs/layers/layer_reads.h"
 
 namespace ramvol {
@@ -158,7 +159,11 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
          !get_budget_after(transaction).is_within_quota(transaction.added_page_count > 0))) {
       return tl::unexpected(EAGAIN);
     }
-    RAMVOL_RETURN_IF_ERROR(reclaim_space(transaction, call_time));
+    const FileResult<void> space = reclaim_space(transaction, call_time);
+    if (!space && space.error() == ENOSPC && options_.change_log) {
+      options_.change_log->record_refusal(get_tree(), get_budget_after(transaction));
+    }
+    RAMVOL_RETURN_IF_ERROR(space);
   }
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
   for (std::size_t count = 0; may_delete && count < kMaxOrphansPerCall &&
@@ -181,6 +186,9 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
   const bool is_file = inode != nullptr && inode->is_regular_file();
   const bool has_operations = !transaction.operations.empty();
   const bool was_incomplete = is_file && inode->attributes.is_incomplete();
+  if (options_.change_log) {
+    options_.change_log->record_change(get_tree(), transaction);
+  }
   apply_transaction(transaction);
   // A file that becomes incomplete has no operation, but its holes stop reading as zeros.
   const auto has_changed_contents = [&](const InodeAttributes& attributes) {

@@ -23,11 +23,11 @@ bool has_reached_limit(TmpfsCounts usage, TmpfsCounts limits) {
   return usage.page_count >= limits.page_count || usage.inode_count >= limits.inode_count;
 }
 
-// Closes `descriptor` on a new thread, or else at once.
-Result<std::jthread> close_in_background(FileDescriptor descriptor) {
-  return start_thread(
-      "ramvol-close",
-      [shared = std::make_shared<FileDescriptor>(std::move(descriptor))] { shared->reset(); });
+// Closes one descriptor or a container of them on a new thread, or else at once.
+template <typename Descriptors>
+Result<std::jthread> close_in_background(Descriptors descriptors) {
+  return start_thread("ramvol-close", [shared = std::make_shared<Descriptors>(
+                                           std::move(descriptors))] { *shared = Descriptors(); });
 }
 
 }  // namespace
@@ -39,14 +39,20 @@ Result<std::unique_ptr<StagedDirectory>> StagedDirectory::create(
       StagingMount::create(info.volume_name, context.mount.options,
                            compute_tmpfs_limits(info.size_bytes, {.inode_count = 1}));
   RAMVOL_RETURN_IF_ERROR(mount);
+  Result<RefusalCounter> refusals = RefusalCounter::create();
+  RAMVOL_RETURN_IF_ERROR(refusals);
   return ChangeMonitor::create((*mount)->get_root()).map([&](ChangeMonitor monitor) {
-    return std::make_unique<StagedDirectory>(context, std::move(*mount), std::move(monitor));
+    return std::make_unique<StagedDirectory>(context, std::move(*mount), std::move(monitor),
+                                             std::move(*refusals));
   });
 }
 
 StagedDirectory::StagedDirectory(JobDirectoryContext context, std::unique_ptr<StagingMount> mount,
-                                 ChangeMonitor monitor)
-    : context_(std::move(context)), mount_(std::move(mount)), monitor_(std::move(monitor)) {}
+                                 ChangeMonitor monitor, RefusalCounter refusals)
+    : context_(std::move(context)),
+      mount_(std::move(mount)),
+      monitor_(std::move(monitor)),
+      refusals_(std::move(refusals)) {}
 
 StagedDirectory::~StagedDirectory() { end_directory(); }
 
@@ -130,9 +136,7 @@ void StagedDirectory::check_volume() {
   }
 }
 
-bool StagedDirectory::is_detached() const {
-  return !find_mount_table_line("/proc/self", mount_->get_device());
-}
+bool StagedDirectory::is_detached() const { return !mounted_device_.is_in_mount_table(); }
 
 // A job asks many times, so only its descendants are searched. freeze_tree() finds all others.
 bool StagedDirectory::find_writable_file() const {
@@ -155,6 +159,9 @@ DirectoryActivity StagedDirectory::get_activity() const {
   }
   const bool is_first_call = !std::exchange(is_watching_writes_, true);
   if (is_first_call) {
+    if (is_job_) {
+      refusals_.watch_descendants();
+    }
     monitor_.watch_writes(mount_->get_root());
     open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
   }
@@ -234,8 +241,17 @@ void StagedDirectory::remove_gate() {
   }
 }
 
+// No descendant is left, so the count is final.
+void StagedDirectory::read_refusals() {
+  if (refusals_.has_counted_refusal()) {
+    activity_.last_refusal_time = read_boot_clock();
+  }
+  closing_threads_.push_back(close_in_background(refusals_.take_descriptors()));
+}
+
 Result<CloneSummary> StagedDirectory::finish() {
   remove_gate();
+  read_refusals();
   const Result<void> result = freeze_tree().and_then([this] {
     has_ended_ = true;
     loop_.remove_poller(*this);

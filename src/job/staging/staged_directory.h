@@ -5,8 +5,10 @@
 #include "fs/import/importer.h"
 #include "job/job_directory.h"
 #include "job/staging/open_gate.h"
+#include "job/staging/refusal_counter.h"
 #include "job/staging/staged_source.h"
 #include "job/staging/staging_mount.h"
+#include "os/mount_status.h"
 
 namespace ramvol {
 
@@ -16,7 +18,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   static Result<std::unique_ptr<StagedDirectory>> create(const JobDirectoryContext& context);
 
   StagedDirectory(JobDirectoryContext context, std::unique_ptr<StagingMount> mount,
-                  ChangeMonitor monitor);
+                  ChangeMonitor monitor, RefusalCounter refusals);
   ~StagedDirectory() override;
 
   Result<void> prepare() override;
@@ -43,6 +45,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   Result<void> freeze_tree();
   Result<void> wait_for_import();
   void remove_gate();
+  void read_refusals();
   void end_directory();
 
   JobDirectoryContext context_;
@@ -51,6 +54,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   std::uint64_t volume_size_bytes_ = context_.mount.volume->get_info().size_bytes;
   std::unique_ptr<StagingMount> mount_;
   FileDescriptor mount_table_;  // Reports POLLPRI once after each change.
+  mutable MountedDevice mounted_device_{mount_->get_device()};
   FileDescriptor root_directory_;
   std::unique_ptr<StagedSource> source_;
   std::optional<Importer> importer_;
@@ -60,6 +64,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   bool has_ended_ = false;
   // get_activity() brings these up to date.
   mutable ChangeMonitor monitor_;
+  mutable RefusalCounter refusals_;  // From the command's exit.
   mutable DirectoryActivity activity_;
   mutable pid_t last_writer_id_ = -1;
   // The open and the close of each writable file that was closed after the command's exit.

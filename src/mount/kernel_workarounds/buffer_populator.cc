@@ -64,12 +64,17 @@ void populate_write_buffer(const FuseRequest& request, const Extent& range) {
   if (io == nullptr || io->get_flagged_writes().has_registered_stream == 0) {
     return;
   }
-  const pid_t thread_id = request.get_thread_id();
-  if (const std::optional<SystemCall> call = read_system_call(thread_id)) {
-    mount.file_probes->submit_task(
-        [=](InodeProbe& /*probe*/) { return read_remote_buffers(thread_id, *call); },
-        [](int /*error*/) {});
-  }
+  mount.file_probes->submit_task(
+      [thread_id = request.get_thread_id()](InodeProbe& /*probe*/) {
+        bool is_running = false;
+        const std::optional<SystemCall> call = read_system_call(thread_id, &is_running);
+        return call ? read_remote_buffers(thread_id, *call) : is_running ? EAGAIN : 0;
+      },
+      [&mount, inode_id = range.stream_id](int error) {
+        if (error == EAGAIN) {  // A runnable thread shows no call, so a later request tries again.
+          mount.kernel_inodes.get_inode(inode_id).short_write_count = 0;
+        }
+      });
 }
 
 }  // namespace ramvol

@@ -11,7 +11,8 @@
 
 namespace ramvol {
 
-// Call it for each FUSE_WRITE of a write(). Does not wait.
+// Call it for each FUSE_WRITE of a write(). A helper thread inspects the caller, because reading
+// its memory waits for its mmap lock, whose holder can be waiting for this mount.
 void populate_write_buffer(const FuseRequest& request, const Extent& range);
 
 }  // namespace ramvol

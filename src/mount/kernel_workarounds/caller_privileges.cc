@@ -1,7 +1,6 @@
 #include "mount/kernel_workarounds/caller_privileges.h"
 
 #include <linux/capability.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <fstream>
@@ -94,57 +93,6 @@ bool may_be_write_of_non_member(const Caller& caller, const FileStatus& status,
          (caller.uid == status.uid || (status.mode & S_IWOTH) != 0);
 }
 
-// Returns nothing for a thread that /proc does not show.
-std::optional<bool> is_in_chown(pid_t thread_id) {
-  if (const std::optional<bool> has_frame = has_stack_frame(thread_id, "chown")) {
-    return has_frame;
-  }
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call) {
-    return std::nullopt;
-  }
-#ifdef SYS_chown
-  if (call->number == SYS_chown || call->number == SYS_lchown) {
-    return true;
-  }
-#endif
-  return call->number == SYS_fchown || call->number == SYS_fchownat;
-}
-
-// Why a change clears the set-id bits.
-enum class SetIdCause : std::uint8_t { kNone, kChown, kUnprivilegedWrite };
-
-// overlayfs copies up an owner with a change that keeps the mode, and truncates with its mounter's
-// capabilities. A privileged write sends an empty change only to remove the file's capabilities.
-SetIdCause find_set_id_cause(const FuseRequest& request, const FileStatus& status,
-                             const AttributeChange& change, bool has_kill_flag) {
-  const pid_t thread_id = request.get_thread_id();
-  const auto select_write = [](bool is_unprivileged) {
-    return is_unprivileged ? SetIdCause::kUnprivilegedWrite : SetIdCause::kNone;
-  };
-  const auto lacks_fsetid = [=] {
-    return !has_effective_capability(thread_id, CAP_FSETID) ||
-           read_foreign_id_map(thread_id, "uid_map");
-  };
-  if (change.uid || change.gid) {
-    const bool is_copy_up = has_stack_frame(thread_id, "] ovl_copy_up")
-                                .value_or(!is_in_chown(thread_id).value_or(true));
-    return is_copy_up ? SetIdCause::kNone : SetIdCause::kChown;
-  }
-  if (change.size) {
-    return select_write(has_kill_flag ||
-                        (is_change_through_overlay(thread_id).value_or(false) && lacks_fsetid()));
-  }
-  if (!is_empty_change(change)) {
-    return SetIdCause::kNone;
-  }
-  if (const std::optional<bool> is_chown = is_in_chown(thread_id)) {
-    return *is_chown ? SetIdCause::kChown : select_write(lacks_fsetid());
-  }
-  const uid_t uid = request.get_caller().uid;
-  return select_write(uid == 0 || uid == status.uid || (status.mode & (S_IWGRP | S_IWOTH)) != 0);
-}
-
 }  // namespace
 
 bool may_search_directory(const FuseRequest& request, InodeId inode_id) {
@@ -213,34 +161,6 @@ FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeI
   }
   change.mode = mode & ~S_ISGID;
   return change;
-}
-
-// A chown that changes the mode needs the permission of a chmod, and follows its rule for setgid.
-FileResult<AttributeChange> apply_set_id_rules(const FuseRequest& request, InodeId inode_id,
-                                               AttributeChange change, bool has_kill_flag) {
-  const FileStatus status =
-      request.get_file_system().get_known_status(inode_id).value_or(FileStatus());
-  std::uint32_t mode = status.mode & ~(S_ISUID | ((status.mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  if (S_ISDIR(status.mode) || change.mode || mode == status.mode) {
-    return apply_setgid_rule(request, inode_id, change);
-  }
-  const SetIdCause cause = find_set_id_cause(request, status, change, has_kill_flag);
-  if (cause == SetIdCause::kNone) {
-    return change;
-  }
-  const pid_t thread_id = request.get_thread_id();
-  if (cause == SetIdCause::kChown && uses_own_credentials(request)) {
-    if (request.get_caller().uid != status.uid &&
-        !has_capability_for_file(thread_id, CAP_FOWNER, status)) {
-      return tl::unexpected(EPERM);
-    }
-    if (change.gid && !is_group_member(thread_id, *change.gid) &&
-        !has_capability_for_file(thread_id, CAP_FSETID, status)) {
-      mode &= ~S_ISGID;
-    }
-  }
-  change.mode = mode;
-  return apply_setgid_rule(request, inode_id, change);
 }
 
 }  // namespace ramvol

@@ -20,9 +20,4 @@ bool may_search_directory(const FuseRequest& request, InodeId inode_id);
 FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeId inode_id,
                                               AttributeChange change);
 
-// For a session with clears_set_id_bits, whose kernel never asks for such a mode. `has_kill_flag`
-// is set for a chown, or a truncation without CAP_FSETID. Includes apply_setgid_rule().
-FileResult<AttributeChange> apply_set_id_rules(const FuseRequest& request, InodeId inode_id,
-                                               AttributeChange change, bool has_kill_flag);
-
 }  // namespace ramvol

@@ -56,16 +56,20 @@ FirstPageLoader::FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThrea
 
 FirstPageLoader::~FirstPageLoader() { mount_.affinity.remove_companion(thread_->get_thread_id()); }
 
-// FileExtender must know whether a call that finds a cached tail is a truncation.
+// FileExtender must know whether a call that finds a cached tail is a truncation. A private
+// volume has no reader that could see a part of a write, and a second request costs less than a
+// store.
 void FirstPageLoader::prepare_change(InodeId inode_id, pid_t thread_id, const Handler& handler) {
   const std::uint64_t size = get_file_size(mount_, inode_id);
   const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
   const std::uint64_t whole_page_count = (size - size % getpagesize()) / kPageSize;
-  if (inode.writable_count == 0 || size == 0) {
+  const bool has_mapped_tail =
+      inode.is_mapped() && mount_.file_extender->has_cached_tail(inode_id, size);
+  if (inode.writable_count == 0 || size == 0 || (mount_.options.is_private && !has_mapped_tail)) {
     handler();
   } else if (size > kMaxRetrievedFileBytes ||
              inode.filled_pages.count_present({0, whole_page_count}) < whole_page_count ||
-             (inode.is_mapped() && mount_.file_extender->has_cached_tail(inode_id, size))) {
+             has_mapped_tail) {
     inspect_call(inode_id, thread_id, handler);
   } else {
     load_last_page(inode_id, thread_id, handler);
@@ -97,6 +101,7 @@ void FirstPageLoader::load_last_page(InodeId inode_id, pid_t thread_id, const Ha
 void FirstPageLoader::inspect_call(InodeId inode_id, pid_t thread_id, const Handler& handler) {
   bool is_running = false;
   const SystemCall call = read_system_call(thread_id, &is_running).value_or(SystemCall());
+  mount_.affinity.record_inspection();
   if (is_running) {  // The empty task lets other requests come before the next attempt.
     mount_.file_probes->submit_task([](InodeProbe&) { return 0; },
                                     [=, this](int error) {

@@ -96,6 +96,9 @@ InodeProbe::~InodeProbe() {
   if (kept_directory_) {
     kept_directory_->release();
   }
+  if (kept_file_) {
+    kept_file_->descriptor.release();
+  }
 }
 
 int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
@@ -113,12 +116,16 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
     open_in_private_directory(/*inode_id=*/0, O_PATH);
   }
   private_directory_.reset();
+  if (!std::exchange(keeps_file_, false)) {
+    kept_file_.reset();
+  }
   return error;
 }
 
 int InodeProbe::close_descriptors() {
   keeps_private_directory_ = false;
   kept_directory_.reset();
+  kept_file_.reset();
   handle_.reset();
   return 0;
 }
@@ -365,9 +372,17 @@ std::optional<std::uint64_t> InodeProbe::read_kernel_size(InodeId inode_id) {
   return file ? std::optional(read_kernel_status(file->get()).stx_size) : std::nullopt;
 }
 
-int InodeProbe::apply_file_status(const FileStatus& status) {
-  const FileResult<ThreadDescriptor> file = open_private_entry(status.inode_id);
-  return file ? apply_status(file->get(), status) : file.error();
+int InodeProbe::apply_file_status(const FileStatus& status, bool is_open) {
+  if (!kept_file_ || kept_file_->inode_id != status.inode_id) {
+    FileResult<ThreadDescriptor> file = open_private_entry(status.inode_id);
+    if (!file) {
+      return file.error();
+    }
+    kept_file_ = {status.inode_id, std::move(*file)};
+  }
+  // A descriptor of the mount point's own mount would make an unmount fail.
+  keeps_file_ = is_open && access_.has_detached_mount();
+  return apply_status(kept_file_->descriptor.get(), status);
 }
 
 int InodeProbe::lower_size(InodeId inode_id, std::uint64_t size) {
@@ -463,6 +478,7 @@ int InodeProbe::visit_directories(const std::vector<DirectoryPlan::Directory>& d
 // directory of a failed lookup for removed, and getcwd would fail in it. They are moved again
 // afterwards, because a lookup that was answered before the update can have moved them back.
 int InodeProbe::update_directories(const DirectoryPlan& plan) {
+  kept_file_.reset();  // The kernel must be able to forget it.
   using Directory = DirectoryPlan::Directory;
   absl::flat_hash_map<InodeId, std::vector<const DirectoryPlan::RemovedDirectory*>> removed;
   for (const DirectoryPlan::RemovedDirectory& directory : plan.removed_directories) {

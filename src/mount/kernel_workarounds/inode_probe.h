@@ -115,8 +115,9 @@ class InodeProbe {
   // For a reader.
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
   int drop_pages(InodeId inode_id);
-  // The mount must answer with `status`.
-  int apply_file_status(const FileStatus& status);
+  // The mount must answer with `status`. A file that `is_open` on the mount is kept until another
+  // task or the end of the thread, so that each further append needs one request instead of three.
+  int apply_file_status(const FileStatus& status, bool is_open);
   // The mount must answer with at most `size`. After the kernel has lowered its size, the first
   // waits for the reads of the file's pages. The second only watches the size, and does not.
   int lower_size(InodeId inode_id, std::uint64_t size);
@@ -142,6 +143,11 @@ class InodeProbe {
  private:
   using DirectoryAction = std::function<int(int descriptor, const DirectoryPlan::Directory&)>;
 
+  struct KeptFile {
+    InodeId inode_id;
+    ThreadDescriptor descriptor;
+  };
+
   FileResult<ThreadDescriptor> open_with_permissions(
       int directory, mode_t permissions,
       absl::FunctionRef<FileResult<ThreadDescriptor>()> open_once);
@@ -161,7 +167,9 @@ class InodeProbe {
   int socket_;
   std::optional<FileResult<ThreadDescriptor>> handle_;
   std::optional<ThreadDescriptor> kept_directory_;
-  int root_ = -1;  // During a task.
+  std::optional<KeptFile> kept_file_;
+  bool keeps_file_ = false;  // Beyond the present task.
+  int root_ = -1;            // During a task.
   std::atomic<InodeId> lookup_target_ = 0;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<bool> is_granting_search_ = false;

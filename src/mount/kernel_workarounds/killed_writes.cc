@@ -93,7 +93,7 @@ void KilledWrites::repair_locked_file(InodeId inode_id, Handler handler) {
     entry->second.reconciler = reconciler;
     reconciler->start_comparison();
   } else {
-    mount_.file_probes->drop_pages(inode_id, complete);
+    mount_.drop_locked_pages(inode_id, complete);
   }
 }
 

@@ -150,7 +150,7 @@ bool ProbePool::is_dropping_pages(InodeId inode_id) const {
 }
 
 bool ProbePool::is_idle() const {
-  return queued_tasks_.empty() && count_idle_workers() == workers_.size();
+  return queued_tasks_.empty() && count_idle_workers() == workers_.size() && access_->is_idle();
 }
 
 }  // namespace ramvol

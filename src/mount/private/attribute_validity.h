@@ -1,16 +1,21 @@
-// Decides for how long the kernel may cache the attributes of one regular file. Performs no I/O.
+// Decides for how long the kernel may cache the attributes of one inode. Performs no I/O.
 //
-// After a write, the kernel marks the file's times as invalid, but keeps their timeout. When it
-// applies the next reply, it first clears that mark and then stores the times, and stat() reads
-// both without a lock. A stat() between those two steps would return the times from before the
-// write. So new values reach the kernel only while no timeout runs, and only a later reply gives
-// them one. See docs/design/private-mounts.md.
+// After a change, the kernel marks the inode's times as invalid, but keeps their timeout. That has
+// two races, which docs/design/private-mounts.md describes:
+//
+// - A change of a directory, a rename or a change of an extended attribute does not make the kernel
+//   discard an earlier reply. A thread that applies one late would restore the old values.
+// - The kernel applies a reply by first clearing that mark and then storing the times, and stat()
+//   reads both without a lock. So a file's new values reach the kernel only while no timeout runs,
+//   and only a later reply gives them one. For a directory, that would cost each path a request.
 #pragma once
 
 #include <sys/types.h>
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "base/time.h"
 
@@ -19,9 +24,15 @@ namespace ramvol {
 class AttributeValidity {
  public:
   // For this long, a file that is overwritten costs a request for each stat() and open().
-  static constexpr Duration kTimeout = 60s;
+  static constexpr Duration kFileTimeout = 60s;
   // The kernel rounds it up to one or two ticks, which covers the permission check of the creator.
   static constexpr Duration kCreationTimeout = 1ns;
+
+  // The thread that gets a reply, or 0 if it is unknown, and the longest timeout for that reply.
+  struct Grant {
+    pid_t thread_id = 0;
+    Duration timeout{};
+  };
 
   struct Reply {
     Duration timeout{};
@@ -29,22 +40,28 @@ class AttributeValidity {
   };
 
   // For a reply that the kernel discards if the attributes were invalidated since its request.
-  Reply plan_query_reply(pid_t thread_id, bool is_writable, Time now) {
+  Reply plan_query_reply(const Grant& grant, Time now) {
     if (state_ == State::kModified && now < expiry_time_) {
       return {.must_be_discarded = true};
     }
-    return {.timeout = select_timeout(thread_id, is_writable, now)};
+    return {.timeout = select_timeout(grant, now)};
   }
 
   // For a reply to FUSE_SETATTR or FUSE_LINK. The kernel always applies it, and its sender holds
   // the inode's lock, so it has every earlier write.
-  Duration plan_change_reply(pid_t thread_id, bool is_writable, Time now) {
+  Duration plan_change_reply(const Grant& grant, Time now) {
     expiry_time_ = {};
-    const Duration timeout = select_timeout(thread_id, is_writable, now);
+    const Duration timeout = select_timeout(grant, now);
     if (state_ == State::kModified) {
-      begin_storing(thread_id, now);
+      begin_storing(grant.thread_id, now);
     }
     return timeout;
+  }
+
+  // Replaces both for a directory.
+  Duration plan_directory_reply(const Grant& grant) {
+    record_receiver(grant.thread_id);
+    return grant.timeout;
   }
 
   // The first write shows that the creator has applied the reply, whose timeout has then begun.
@@ -53,6 +70,13 @@ class AttributeValidity {
   void record_modification(Time now) {
     expiry_time_ = state_ == State::kCreated ? now + kMaxCreationValidity : expiry_time_;
     state_ = State::kModified;
+  }
+
+  // For a change by `thread_id` after which the kernel would still apply an earlier reply. Returns
+  // whether one with a timeout may be on its way, so that the caller must invalidate it.
+  [[nodiscard]] bool take_pending_reply(pid_t thread_id) {
+    const std::optional<pid_t> receiver_id = std::exchange(receiver_id_, std::nullopt);
+    return receiver_id && (thread_id == 0 || receiver_id != thread_id);
   }
 
   // The kernel decrements its link count after the reply to an unlink. If it had applied the new
@@ -82,26 +106,32 @@ class AttributeValidity {
     storing_end_time_ = now + kMaxStoringDelay;
   }
 
-  // A write in progress makes the kernel discard replies, so a writable file gets no timeout.
-  Duration select_timeout(pid_t thread_id, bool is_writable, Time now) {
-    if (is_writable) {
+  void record_receiver(pid_t thread_id) {
+    receiver_id_ = receiver_id_.value_or(thread_id) == thread_id ? thread_id : 0;
+  }
+
+  Duration select_timeout(const Grant& grant, Time now) {
+    if (grant.timeout == Duration()) {
       return {};
     }
     if (state_ == State::kModified) {
-      begin_storing(thread_id, now);
+      begin_storing(grant.thread_id, now);
       return {};
     }
     if (state_ == State::kStoring && now < storing_end_time_ &&
-        (thread_id == 0 || thread_id != storing_thread_id_)) {
+        (grant.thread_id == 0 || grant.thread_id != storing_thread_id_)) {
       return {};
     }
     state_ = State::kStored;
-    expiry_time_ = now + kTimeout + kMaxResumptionDelay;
-    return kTimeout;
+    expiry_time_ = now + grant.timeout + kMaxResumptionDelay;
+    record_receiver(grant.thread_id);
+    return grant.timeout;
   }
 
   Time expiry_time_{};  // Of every timeout that the kernel may have.
   Time storing_end_time_{};
+  // Of the replies with a timeout since take_pending_reply(). 0 stands for several threads.
+  std::optional<pid_t> receiver_id_;
   pid_t storing_thread_id_ = 0;
   State state_ = State::kStored;
 };

@@ -1,11 +1,9 @@
 #include "mount/private/private_mount.h"
 
-#include <cerrno>
 #include <utility>
 
 #include "base/error.h"
 #include "mount/common_handlers.h"
-#include "mount/writable/change_handlers.h"
 
 namespace ramvol {
 namespace {
@@ -29,89 +27,96 @@ Result<std::unique_ptr<MountBackend>> PrivateMount::create(const MountContext& c
 }
 
 PrivateMount::PrivateMount(const MountContext& context, FileClock clock)
-    : WritableMount(
-          context,
-          {.entry_timeout = kUnlimitedCacheTimeout, .attribute_timeout = kUnlimitedCacheTimeout},
-          std::move(clock)) {}
+    : WriterMount(context, std::move(clock)) {}
 
 PrivateMount::~PrivateMount() { file_system.reset(); }
 
-Result<void> PrivateMount::start() {
-  fuse_lowlevel_ops operations = make_writable_operations();
+void PrivateMount::replace_operations(fuse_lowlevel_ops& operations) {
+  writer_operations = operations;
   operations.init = initialize_private_connection;
-  private_mount::add_attribute_handlers(operations);
   private_mount::add_directory_handlers(operations);
   private_mount::add_file_handlers(operations);
-  private_mount::add_write_handlers(operations);
-  RAMVOL_RETURN_IF_ERROR(mount_directory(
-      operations,
-      {.kill_handler =
-           [this](pid_t thread_id) { file_system->get_waiting_calls().release_call(thread_id); },
-       .clears_set_id_bits = true,
-       .request_timeout = get_request_timeout()}));
-  FileResult<std::unique_ptr<PageCacheGuard>> guard =
-      PageCacheGuard::create(loop, *session, *file_system, inodes);
-  if (!guard) {
-    errno = guard.error();
-    return make_system_error("start the helper threads of directory=" + options.directory);
-  }
-  page_cache_guard = std::move(*guard);
+}
+
+Result<void> PrivateMount::start() {
+  RAMVOL_RETURN_IF_ERROR(WriterMount::start());
   const auto may_store = [this](InodeId inode_id) {
-    const PrivateInode& inode = inodes.get_inode(inode_id);
-    return inode.reference_count > 0 && inode.may_be_preloaded && !inode.may_have_old_attributes;
+    return kernel_inodes.get_use(inode_id) == InodeUse::kReferenced &&
+           get_cached_inode(inode_id).may_be_preloaded;
   };
   const auto record_store = [this](InodeId inode_id, std::uint64_t size) {
-    inodes.get_inode(inode_id).record_read({inode_id, 0, size});
+    KernelInode& inode = kernel_inodes.get_inode(inode_id);
+    inode.has_pages = true;
+    inode.add_filled_pages(get_touched_pages(0, size));
   };
   preloader = std::make_unique<PagePreloader>(loop, *session, *prefetcher,
                                               PagePreloader::Hooks{may_store, record_store});
-  return watch_requests();
+  return {};
 }
 
 // Without an open, no request holds the lock of a page, so a store waits for no reply.
 void PrivateMount::end_preloading(InodeId inode_id) {
   preloader->end_store(inode_id);
-  inodes.get_inode(inode_id).may_be_preloaded = false;
+  get_cached_inode(inode_id).may_be_preloaded = false;
 }
 
-// The guard's completions start changes, so it comes first.
+void PrivateMount::erase_unused_inode(InodeId inode_id) {
+  if (kernel_inodes.get_use(inode_id) == InodeUse::kUnused && inode_id != kRootInodeId) {
+    cached_inodes_.erase(inode_id);
+  }
+}
+
 Time PrivateMount::poll() {
-  poll_memory_reserve();
   preloader->poll();
   if (!std::exchange(observes_path_walks_, options.needs_path_walks()) && observes_path_walks_) {
     session->invalidate_attributes(kRootInodeId);
   }
-  return std::min({page_cache_guard->poll(), file_system->poll(), session->poll()});
+  return WriterMount::poll();
 }
 
-// The kernel releases a file after its write-backs, so only a file that is still open can have a
-// dirty page. has_writable_files() then forbids the publication.
 Result<void> PrivateMount::stop() {
-  file_system->stop_copy();
-  while (!std::min(page_cache_guard->stop(), preloader->stop())) {
+  while (!preloader->stop()) {
     loop.run_once();
   }
-  RAMVOL_RETURN_IF_ERROR(drain_all_requests());
-  return file_system->check_complete_files();
+  defer_teardown();
+  return WriterMount::stop();
 }
 
+// No reply makes this kernel drop pages, so they need no protection.
 void PrivateMount::prepare_reply(const FileStatus& status, bool is_entry) {
   if (is_entry) {
-    inodes.add_reference(status.inode_id);
+    kernel_inodes.add_reference(status);
   }
+}
+
+// A write in progress makes the kernel discard replies, so a writable file gets no timeout.
+AttributeValidity::Grant PrivateMount::plan_grant(const FileStatus& status, pid_t thread_id) {
+  const KernelInode& inode = kernel_inodes.get_inode(status.inode_id);
+  if (queued_change_count_ > 0 || (status.inode_id == kRootInodeId && observes_path_walks_) ||
+      inode.may_have_old_attributes || inode.writable_count > 0) {
+    return {thread_id};
+  }
+  return {thread_id,
+          S_ISDIR(status.mode) ? kUnlimitedCacheTimeout : AttributeValidity::kFileTimeout};
 }
 
 Duration PrivateMount::select_attribute_timeout(const FileStatus& status, pid_t thread_id) {
-  if (!S_ISREG(status.mode)) {
-    return status.inode_id == kRootInodeId && observes_path_walks_ ? Duration()
-                                                                   : kUnlimitedCacheTimeout;
+  return plan_query_reply(status, plan_grant(status, thread_id));
+}
+
+// Without a timeout, the first use of the inode sends a query, during which it cannot be evicted.
+Duration PrivateMount::select_entry_attribute_timeout(const FileStatus& status, pid_t thread_id) {
+  return may_cache_evicted_attributes_ ? plan_query_reply(status, {thread_id})
+                                       : select_attribute_timeout(status, thread_id);
+}
+
+Duration PrivateMount::plan_query_reply(const FileStatus& status,
+                                        const AttributeValidity::Grant& grant) {
+  AttributeValidity& validity = get_cached_inode(status.inode_id).attribute_validity;
+  if (S_ISDIR(status.mode)) {
+    return validity.plan_directory_reply(grant);
   }
-  PrivateInode& inode = inodes.get_inode(status.inode_id);
-  if (inode.may_have_old_attributes) {
-    return {};
-  }
-  const AttributeValidity::Reply reply = inode.attribute_validity.plan_query_reply(
-      thread_id, inode.writable_count > 0, loop.get_time());
+  const AttributeValidity::Reply reply = validity.plan_query_reply(grant, loop.get_time());
   if (reply.must_be_discarded) {
     session->invalidate_attributes(status.inode_id);
   }
@@ -119,39 +124,66 @@ Duration PrivateMount::select_attribute_timeout(const FileStatus& status, pid_t 
 }
 
 Duration PrivateMount::select_changed_attribute_timeout(const FileStatus& status, pid_t thread_id) {
-  PrivateInode& inode = inodes.get_inode(status.inode_id);
-  return S_ISREG(status.mode) ? inode.attribute_validity.plan_change_reply(
-                                    thread_id, inode.writable_count > 0, loop.get_time())
-                              : select_attribute_timeout(status, thread_id);
-}
-
-std::uint64_t PrivateMount::count_reported_pages(const FileStatus& status) {
-  return status.page_count < count_pages(status.size) &&
-                 inodes.get_inode(status.inode_id).may_have_shared_mapping()
-             ? count_pages(status.size)
-             : MountBackend::count_reported_pages(status);
-}
-
-PrivateInode& PrivateMount::record_modification(InodeId inode_id) {
-  PrivateInode& inode = inodes.get_inode(inode_id);
-  inode.attribute_validity.record_modification(loop.get_time());
-  inode.has_been_read = false;
-  return inode;
-}
-
-void PrivateMount::record_write_back_status(const FileStatus& status) {
-  const bool had_lost_stores =
-      std::exchange(inodes.get_inode(status.inode_id).has_lost_stores, status.is_incomplete());
-  if (status.is_incomplete() && !had_lost_stores) {
-    report_incomplete_files();
+  const AttributeValidity::Grant grant = plan_grant(status, thread_id);
+  AttributeValidity& validity = get_cached_inode(status.inode_id).attribute_validity;
+  if (S_ISDIR(status.mode)) {
+    return validity.plan_directory_reply(grant);
   }
+  return validity.plan_change_reply(grant, loop.get_time());
 }
 
-int PrivateMount::check_saved_file(InodeId inode_id) {
-  if (const Result<void> state = file_system->check_failure(); !state) {
-    return get_file_errno(state.error());
+// Queries pass a change that waits in the file system's queue, so they get no timeout meanwhile.
+void PrivateMount::perform_change(pid_t thread_id, const ChangedInodeIds& inode_ids,
+                                  absl::FunctionRef<void()> handler) {
+  const auto record_modifications = [this, inode_ids] {
+    for (const InodeId inode_id : inode_ids) {
+      if (const auto entry = cached_inodes_.find(inode_id); entry != cached_inodes_.end()) {
+        entry->second.attribute_validity.record_modification(loop.get_time());
+      }
+    }
+  };
+  record_modifications();
+  for (const InodeId inode_id : inode_ids) {
+    if (const auto entry = cached_inodes_.find(inode_id);
+        entry != cached_inodes_.end() &&
+        entry->second.attribute_validity.take_pending_reply(thread_id)) {
+      session->invalidate_attributes(inode_id);
+    }
   }
-  return is_incomplete(inode_id) ? ENOSPC : 0;
+  handler();
+  ++queued_change_count_;
+  file_system->await_tree([=, this] {
+    --queued_change_count_;
+    record_modifications();
+  });
+}
+
+void PrivateMount::reply_changed_status(const FuseRequest& request, const FileStatus& status) {
+  request.send_status(status, select_changed_attribute_timeout(status, request.get_thread_id()));
+}
+
+// The kernel reads the pages again afterwards, so a hole must be in them by then.
+void PrivateMount::drop_locked_pages(InodeId inode_id, HelperThread::Completion completion) {
+  hole_puncher->commit_hole(inode_id);
+  file_system->await_tree([=, this, completion = std::move(completion)] {
+    refused_writes->drop_range({inode_id, 0, kMaxFileBytes}, [=, this](int error) {
+      error == 0 && kernel_inodes.get_inode(inode_id).may_have_old_attributes
+          ? replace_kernel_attributes(inode_id, completion)
+          : completion(error);
+    });
+  });
+}
+
+// The kernel may discard any single reply, but the writer's probe repeats its query until one is
+// applied. That reply has an artificial modification time, and no timeout.
+void PrivateMount::replace_kernel_attributes(InodeId inode_id,
+                                             const HelperThread::Completion& completion) {
+  WriterMount::drop_locked_pages(inode_id, [=, this](int error) {
+    if (const auto entry = cached_inodes_.find(inode_id); entry != cached_inodes_.end()) {
+      entry->second.attribute_validity.record_modification(loop.get_time());
+    }
+    completion(error);
+  });
 }
 
 }  // namespace ramvol

@@ -1,21 +1,34 @@
 // The mount of a private volume, which has no other writer, and no reader before its seal.
 //
-// Every change passes through this kernel, so it caches names, attributes, listings and pages. A
-// call never waits for an acknowledgement, which only the publication gives. Each write still sends
-// a request, because only the mount knows whether it fits. See docs/design/private-mounts.md.
+// It is a WriterMount, so files are written and mapped by the same code. Every change passes
+// through this kernel, which therefore also caches attributes and listings. A call never waits for
+// an acknowledgement, which only the publication gives. See docs/design/private-mounts.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
 #include <memory>
 
-#include "mount/fuse_request.h"
+#include "fuse/kernel_behavior.h"
 #include "mount/page_preloader.h"
-#include "mount/private/page_cache_guard.h"
-#include "mount/private/private_inodes.h"
-#include "mount/writable/writable_mount.h"
+#include "mount/private/attribute_validity.h"
+#include "mount/writer/writer_mount.h"
 
 namespace ramvol {
 
-class PrivateMount final : public WritableMount {
+// What the kernel caches of one inode, beyond its KernelInode.
+struct CachedInode {
+  AttributeValidity attribute_validity;
+  // Of a directory: its state when the reader of its cached listing opened it.
+  std::uint64_t cached_listing_hash = 0;
+  bool has_cached_listing_reader = false;
+  // Of a regular file.
+  bool may_be_preloaded = true;  // Until its first open or change of attributes.
+};
+
+class PrivateMount final : public WriterMount {
  public:
   // Reads the metadata, which runs the loop.
   static Result<std::unique_ptr<MountBackend>> create(const MountContext& context);
@@ -24,40 +37,41 @@ class PrivateMount final : public WritableMount {
   Result<void> start() override;
   Result<void> stop() override;
   Time poll() override;
-  [[nodiscard]] bool has_writable_files() const override { return inodes.has_writable_files(); }
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   Duration select_attribute_timeout(const FileStatus& status, pid_t thread_id) override;
-  [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
+  Duration select_entry_attribute_timeout(const FileStatus& status, pid_t thread_id) override;
+  void reply_changed_status(const FuseRequest& request, const FileStatus& status) override;
+  void drop_locked_pages(InodeId inode_id, HelperThread::Completion completion) override;
 
   // Like select_attribute_timeout(), for the reply to FUSE_SETATTR or FUSE_LINK.
   Duration select_changed_attribute_timeout(const FileStatus& status, pid_t thread_id);
+  // Calls `handler`, which changes the times of these inodes without a reply that carries them.
+  // Unused elements are 0.
+  using ChangedInodeIds = std::array<InodeId, 4>;
+  void perform_change(pid_t thread_id, const ChangedInodeIds& inode_ids,
+                      absl::FunctionRef<void()> handler);
   // Call it first for each open and each change of attributes. No preloaded page arrives
   // afterwards.
   void end_preloading(InodeId inode_id);
-  // Call it before a change of a file's data.
-  PrivateInode& record_modification(InodeId inode_id);
-  // Call it with the status after each write-back. Reports a file that has become incomplete.
-  void record_write_back_status(const FileStatus& status);
-  [[nodiscard]] std::uint64_t get_file_size(InodeId inode_id) const {
-    return file_system->get_known_status(inode_id).value_or(FileStatus()).size;
-  }
-  // Returns the errno value of a close or an fsync, or 0.
-  [[nodiscard]] int check_saved_file(InodeId inode_id);
+  // The result is valid until the next call. The kernel must have a reference to the inode.
+  CachedInode& get_cached_inode(InodeId inode_id) { return cached_inodes_[inode_id]; }
+  // For a FUSE_FORGET or a release, which can overtake each other.
+  void erase_unused_inode(InodeId inode_id);
 
-  PrivateInodes inodes;
-  std::unique_ptr<PageCacheGuard> page_cache_guard;  // start() creates it.
-  std::unique_ptr<PagePreloader> preloader;          // The same.
+  fuse_lowlevel_ops writer_operations{};     // Those that this class replaces pass requests on.
+  std::unique_ptr<PagePreloader> preloader;  // start() creates it.
 
  private:
   PrivateMount(const MountContext& context, FileClock clock);
 
-  [[nodiscard]] InodeUse get_inode_use(InodeId inode_id) const override {
-    return inodes.get_use(inode_id);
-  }
-  [[nodiscard]] bool may_have_dirty_pages() const override {
-    return !inodes.get_read_write_ids().empty();
-  }
+  void replace_operations(fuse_lowlevel_ops& operations) override;
+  AttributeValidity::Grant plan_grant(const FileStatus& status, pid_t thread_id);
+  Duration plan_query_reply(const FileStatus& status, const AttributeValidity::Grant& grant);
+  void replace_kernel_attributes(InodeId inode_id, const HelperThread::Completion& completion);
 
+  const bool may_cache_evicted_attributes_ = may_cache_evicted_attributes();
+  absl::flat_hash_map<InodeId, CachedInode> cached_inodes_;
+  std::size_t queued_change_count_ = 0;  // Of perform_change().
   bool observes_path_walks_ = false;  // The kernel then caches no attributes of the root directory.
 };
 
@@ -68,14 +82,9 @@ inline PrivateMount& get_mount(const FuseRequest& request) {
   return static_cast<PrivateMount&>(request.get_backend());
 }
 
-// Counts the open file of a FUSE_OPEN or FUSE_CREATE, and returns the reply's part for it.
-fuse_file_info add_open_file(PrivateMount& mount, InodeId inode_id, int open_flags);
-
 // Each sets the handlers that one source file defines.
-void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_directory_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
-void add_write_handlers(fuse_lowlevel_ops& operations);
 
 }  // namespace private_mount
 }  // namespace ramvol

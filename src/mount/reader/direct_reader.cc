@@ -15,7 +15,7 @@ constexpr std::size_t kMaxPieceCount = kMaxTransferBytes / kPageSize;
 constexpr std::size_t kAssumedBufferCount = 16;
 // An asynchronous read that was not split after all delays a change to its file by this much.
 constexpr Duration kAsynchronousRemainderTimeout = 500ms;
-// Any other remainder is left only by a call that has failed or was killed.
+// Any other remainder is left by a vectored call that has ended, or by a call that has failed.
 constexpr Duration kRemainderTimeout = 60s;
 constexpr Duration kInspectionRetryDelay = 1ms;
 constexpr std::size_t kMaxRemainderCount = 512;  // Each has less than 1 MiB.
@@ -34,20 +34,16 @@ bool is_vectored_read(const SystemCall& call) {
   return call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2;
 }
 
-// Returns at most kMaxTransferBytes, and 0 if the buffers cannot be read.
-std::size_t read_call_length(pid_t thread_id, const SystemCall& call) {
+// Returns an upper bound of the call's length, up to kMaxTransferBytes. The lengths of a vectored
+// call are in the caller's memory. Reading that needs the lock of its address space, which another
+// of its threads can hold while it waits for this mount.
+std::size_t get_max_call_length(const SystemCall& call, std::size_t request_length) {
   if (is_scalar_read(call)) {
     return std::min<std::uint64_t>(call.arguments[2], kMaxTransferBytes);
   }
-  std::vector<iovec> buffers(std::min<std::uint64_t>(call.arguments[2], UIO_MAXIOV));
-  const iovec destination{buffers.data(), buffers.size() * sizeof(iovec)};
-  const iovec source{std::bit_cast<void*>(call.arguments[1]), destination.iov_len};
-  process_vm_readv(thread_id, &destination, 1, &source, 1, 0);
-  std::size_t length = 0;
-  for (const iovec& buffer : buffers) {
-    length += std::min(buffer.iov_len, kMaxTransferBytes - length);
-  }
-  return length;
+  return may_be_split(request_length, std::min<std::uint64_t>(call.arguments[2], UIO_MAXIOV))
+             ? kMaxTransferBytes
+             : request_length;
 }
 
 // The kernel advances the position of a descriptor only at the end of the call.
@@ -117,7 +113,7 @@ bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
   }
   Remainder whole{.range = {range.stream_id, range.offset, kMaxTransferBytes}};
   if (is_scalar_read(*call) || is_vectored_read(*call)) {
-    whole.range.length = read_call_length(thread_id, *call);
+    whole.range.length = get_max_call_length(*call, range.length);
     whole.call_offset = range.offset;
     if (whole.range.length <= range.length || read_call_offset(thread_id, *call) != range.offset) {
       return false;
@@ -133,12 +129,13 @@ bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
     drop_remainder(thread_id);  // That of an ended thread with the same id.
     if (remainders_.size() == kMaxRemainderCount) {
       drop_remainder(std::ranges::min_element(remainders_, {}, [](const auto& entry) {
-                       return entry.second.log_index;
+                       return entry.second.sequence;
                      })->first);
     }
     Remainder& remainder = remainders_[thread_id] = whole;
     remainder.data.assign(data->begin(), data->end());
     remainder.version = file_system_.get_known_version(range.stream_id);
+    remainder.sequence = ++remainder_count_;
     remainder.log_index = file_system_.get_known_log_index();
     remainder.expiry_time =
         get_time() + (whole.call_offset ? kRemainderTimeout : kAsynchronousRemainderTimeout);

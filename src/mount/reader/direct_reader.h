@@ -34,6 +34,7 @@ class DirectReader {
     std::vector<std::byte> data;               // Shorter than `range` at the end of the file.
     std::uint64_t version = 0;                 // Of the file.
     LogIndex log_index = 0;
+    std::uint64_t sequence = 0;  // The oldest remainder is evicted first.
     Time expiry_time = kNever;
     std::vector<std::function<void()>> end_callbacks;
   };
@@ -62,6 +63,7 @@ class DirectReader {
   Prefetcher& prefetcher_;
   absl::btree_map<pid_t, Remainder> remainders_;
   std::vector<DeferredRead> deferred_reads_;  // Their threads have not begun to sleep.
+  std::uint64_t remainder_count_ = 0;
   Time retry_time_ = kNever;
 };
 

@@ -1,11 +1,14 @@
 #include "mount/reader/inode_updater.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <utility>
 
 #include "base/error.h"
 #include "fs/tree/queries.h"
+#include "fuse/thread_state.h"
 
 namespace ramvol {
 namespace {
@@ -63,18 +66,39 @@ Time InodeUpdater::poll() {
   const Time expiry_time = page_reader_.poll();
   follower_.poll_lease();
   start_next_update();
-  return std::min(
-      {expiry_time, remainder_time, lookup_deadline_, reader_session_.poll(), watchdog_.poll()});
+  return std::min({expiry_time, remainder_time, lookup_deadline_,
+                   open_predictor_.poll(loop_.get_time()), reader_session_.poll(),
+                   watchdog_.poll()});
+}
+
+// A busy writer changes the times and the files of a directory. An open() uses neither before its
+// FUSE_LOOKUP, which checks the name. A worker of io_uring has no stack pointer, and shows the
+// other registers of the thread that created it.
+bool InodeUpdater::is_walk_leased(pid_t thread_id, InodeId directory_id) const {
+  const TreeLease& lease = file_system_.get_lease();
+  if (lease.covers_inode(directory_id) || !lease.covers_subdirectories(directory_id)) {
+    return false;
+  }
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  return call && call->number == SYS_openat && call->stack_pointer != 0;
 }
 
 // A directory becomes a working directory only after such a request, so that registers it.
-void InodeUpdater::synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
+void InodeUpdater::synchronize_inode(pid_t thread_id, InodeId inode_id,
+                                     FileCallback<FileStatus> callback) {
   auto handle_tree = [this, inode_id,
                       callback = std::move(callback)](const FileResult<const FileTree*>& tree) {
     synchronize_tree_inode(inode_id, tree, callback);
   };
-  if (inode_id != kRootInodeId && view_.has_directory(inode_id)) {
+  const bool is_directory = view_.has_directory(inode_id);
+  if (is_directory && is_walk_leased(thread_id, inode_id)) {
+    file_system_.get_known_tree(std::move(handle_tree));
+  } else if (is_directory && inode_id != kRootInodeId) {
     reader_session_.confirm_directory(inode_id, std::move(handle_tree));
+  } else if (!file_system_.is_tree_leased() && view_.has_inode(inode_id) &&
+             S_ISREG(view_.get_status(inode_id).mode) &&
+             open_predictor_.predict_open(inode_id, loop_.get_time())) {
+    reader_session_.confirm_by_poll(std::move(handle_tree));
   } else {
     file_system_.confirm_inode(inode_id, std::move(handle_tree));
   }
@@ -215,6 +239,7 @@ void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& c
     loop_.request_poll();
   };
   view_.record_open(inode_id);
+  open_predictor_.record_open(inode_id);
   reader_session_.add_registration(inode_id, InodeRegistration::kIsOpen);
   reader_session_.get_leased_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
     update_file(inode_id, tree, complete);
@@ -311,9 +336,9 @@ void InodeUpdater::apply_statuses() {
     session_.invalidate_attributes(status.inode_id);  // Voids the replies with older values.
   }
   probes_.submit_task(
-      [this](InodeProbe& probe) {
+      [this, is_open = view_.is_open(update_.status.inode_id)](InodeProbe& probe) {
         return S_ISDIR(update_.status.mode) ? probe.update_directories(update_.plan)
-                                            : probe.apply_file_status(update_.status);
+                                            : probe.apply_file_status(update_.status, is_open);
       },
       [this](int error) { end_update(error); });
 }

@@ -13,6 +13,7 @@
 #include "mount/reader/change_applier.h"
 #include "mount/reader/direct_reader.h"
 #include "mount/reader/kernel_view.h"
+#include "mount/reader/open_predictor.h"
 #include "mount/reader/page_reader.h"
 
 namespace ramvol {
@@ -33,7 +34,7 @@ class InodeUpdater {
   Time poll();
 
   // Calls `callback` with a confirmed status, once the kernel has that status or a later one.
-  void synchronize_inode(InodeId inode_id, FileCallback<FileStatus> callback);
+  void synchronize_inode(pid_t thread_id, InodeId inode_id, FileCallback<FileStatus> callback);
 
   // Calls `callback` once the kernel has the inode as in the known tree, or in a later one.
   void update_inode(InodeId inode_id, FileCallback<FileStatus> callback);
@@ -67,6 +68,7 @@ class InodeUpdater {
     int attempt_count = 0;
   };
 
+  [[nodiscard]] bool is_walk_leased(pid_t thread_id, InodeId directory_id) const;
   void synchronize_tree_inode(InodeId inode_id, const FileResult<const FileTree*>& tree,
                               const FileCallback<FileStatus>& callback);
   void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
@@ -91,6 +93,7 @@ class InodeUpdater {
   PageInvalidator invalidator_;
   PageReader page_reader_;
   DirectReader direct_reader_;
+  OpenPredictor open_predictor_{reader_session_, view_};
   ChangeApplier applier_{*this, file_system_, reader_session_, session_};
   ChangeFollower follower_{file_system_, reader_session_, applier_};
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.

@@ -60,11 +60,13 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     }
   };
   const EntryName entry{parent_id, name};
-  if (!is_handle_lookup(name)) {
+  // No FUSE_GETATTR precedes the decoding of a file handle. Under a lease, that of an open() may
+  // have passed a directory in which only files change.
+  if (!is_handle_lookup(name) &&
+      (is_probe || !request.get_file_system().get_lease().is_entry_changed(entry))) {
     get_updater(request).look_up_entry(entry, reply, /*may_wait=*/!is_probe);
     return;
   }
-  // No FUSE_GETATTR precedes the decoding of a file handle.
   request.get_file_system().confirm_tree(request.make_callback([=](FuseRequest, const FileTree*) {
     get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true);
   }));
@@ -83,7 +85,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
     status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
   };
   get_view(request).record_walk(request.get_thread_id());
-  get_updater(request).synchronize_inode(inode_id, reply);
+  get_updater(request).synchronize_inode(request.get_thread_id(), inode_id, reply);
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
@@ -92,7 +94,8 @@ void handle_poll(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_
   const FuseRequest request(handle);
   fuse_pollhandle_destroy(poll_handle);
   get_updater(request).synchronize_inode(
-      inode_id, request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
+      request.get_thread_id(), inode_id,
+      request.make_callback([](FuseRequest request, const FileStatus& /*status*/) {
         fuse_reply_poll(request.get_handle(), POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
       }));
 }

@@ -75,6 +75,7 @@ Result<void> SealedMount::stop() {
   while (!preloader->stop()) {
     loop.run_once();
   }
+  defer_teardown();
   return drain_requests();
 }
 

@@ -23,6 +23,8 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
       .root_gid = options.root_gid,
       .is_private = options.is_private,
       .may_publish = options.may_publish,
+      .change_log = options.change_log,
+      .flattening_bounds = options.flattening_bounds,
   };
   if (options.is_private) {  // With the caches and the metadata of 50,000 files, under 256 MiB.
     file_system_options.async_buffer_bytes = 64 * kMiB;
@@ -40,8 +42,20 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
 }
 
 Result<void> WritableMount::load_metadata() {
-  return run_until_complete(
-      loop, [this](Callback<void> callback) { file_system->load_metadata(std::move(callback)); });
+  constexpr Duration kStallCheckInterval = 50ms;
+  const auto result = std::make_shared<std::optional<Result<void>>>();
+  file_system->load_metadata([result](Result<void> value) { *result = std::move(value); });
+  loop.request_poll();
+  for (Time progress_time = loop.get_time(); !*result;) {
+    const std::uint64_t read_count = file_system->get_channel().get_completed_read_count();
+    loop.run_once(kStallCheckInterval);
+    if (file_system->get_channel().get_completed_read_count() != read_count) {
+      progress_time = loop.get_time();
+    } else if (!*result && options.check_load_stall) {
+      RAMVOL_RETURN_IF_ERROR(options.check_load_stall(loop.get_time() - progress_time));
+    }
+  }
+  return **result;
 }
 
 bool WritableMount::is_incomplete(InodeId inode_id) const {

@@ -4,15 +4,9 @@
 #include "mount/kernel_workarounds/caller_privileges.h"
 #include "mount/writable/change_handlers.h"
 #include "mount/writer/write_handlers.h"
-#include "mount/writer/writer_pages.h"
 
 namespace ramvol {
 namespace {
-
-void reply_changed_status(FuseRequest request, const FileStatus& status) {
-  record_applied_status(get_writer(request), status, request.get_thread_id());
-  request.send_status(status);
-}
 
 // Only ftruncate names its descriptor. Any other call may have used a path, so it is not deferred.
 void change_attributes(const FuseRequest& request, InodeId inode_id,
@@ -34,7 +28,9 @@ void change_attributes(const FuseRequest& request, InodeId inode_id,
   const std::uint64_t old_size =
       mount.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
   const auto reply = [=, &mount](const FileResult<FileStatus>& status) {
-    const auto send_status = [=] { request.make_callback(reply_changed_status)(status); };
+    const auto send_status = [=, &mount] {
+      status ? mount.reply_changed_status(request, *status) : request.reply_error(status.error());
+    };
     if (change.size) {
       const std::uint64_t size = std::max(old_size, status.value_or(FileStatus()).size);
       mount.file_extender->extend_file({inode_id, old_size, size - old_size},

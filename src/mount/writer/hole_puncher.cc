@@ -26,7 +26,7 @@ void HolePuncher::punch_hole(const Caller& caller, InodeId inode_id, std::uint64
 }
 
 void HolePuncher::drop_pages(InodeId inode_id) {
-  mount_.file_probes->drop_pages(inode_id, [this, inode_id](int error) {
+  mount_.drop_locked_pages(inode_id, [this, inode_id](int error) {
     holes_.at(inode_id).probe_error = error;
     complete_if_ready(inode_id);
   });

@@ -38,16 +38,18 @@ Result<void> WriterMount::start() {
   add_entry_handlers(operations);
   add_attribute_handlers(operations);
   add_file_handlers(operations);
+  add_guarded_file_handlers(operations);
   add_guarded_write_handlers(operations);
+  replace_operations(operations);
   add_probe_handlers(operations, *this);
-  const bool defers_changes = options.mode >= WriterMode::kWriteBack;
+  const bool defers_changes = options.mode >= WriterMode::kWriteBack && !options.is_private;
   RAMVOL_RETURN_IF_ERROR(mount_directory(
       operations,
       {.kill_handler =
            [this](pid_t thread_id) { file_system->get_waiting_calls().release_call(thread_id); },
        .needs_syncfs = defers_changes && !options.may_publish,
        .request_timeout = get_request_timeout()}));
-  if ((defers_changes || queues_write_backs_) && options.may_be_unmounted) {
+  if ((defers_changes || queues_write_backs_) && options.may_be_unmounted && !options.is_private) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
     session->set_reply_observer([this] { update_unmount_guard(); });
     if (BlockMount* block_mount = session->get_block_mount()) {
@@ -76,6 +78,10 @@ Result<void> WriterMount::create_components() {
     errno = result.error();
     return make_system_error("start the helper threads of directory=" + options.directory);
   }
+  if (options.mode == WriterMode::kStrict) {
+    path_calls = std::make_unique<PathCallTracker>(loop, affinity, options.directory,
+                                                   session->get_mount_point().get_device());
+  }
   file_probes = std::make_unique<FileProbes>(loop, *probes);
   first_page_loader = std::make_unique<FirstPageLoader>(*this, std::move(threads[2]));
   hole_puncher = std::make_unique<HolePuncher>(*this);
@@ -90,6 +96,9 @@ Result<void> WriterMount::create_components() {
                                                  *file_probes, std::move(threads[3]));
   }
   write_back_barrier = std::make_unique<WriteBackBarrier>(*session, kernel_inodes, *file_probes);
+  if (options.is_private) {  // Nobody sees the order of its changes.
+    return {};
+  }
   // The kernels with a BlockMount wait for write-backs in munmap(). There, a held request could
   // keep syncfs from releasing the lock of the superblock, which the barrier's probe can need.
   if (session->get_block_mount() == nullptr) {
@@ -107,6 +116,11 @@ void WriterMount::prepare_reply(const FileStatus& status, bool is_entry) {
     kernel_inodes.add_reference(status);
   }
   protect_pages(*this, status);
+}
+
+void WriterMount::reply_changed_status(const FuseRequest& request, const FileStatus& status) {
+  record_applied_status(*this, status, request.get_thread_id());
+  request.send_status(status);
 }
 
 std::uint64_t WriterMount::count_reported_pages(const FileStatus& status) {
@@ -136,7 +150,7 @@ void WriterMount::update_unmount_guard() {
 }
 
 Time WriterMount::poll() {
-  if (!file_system->check_failure() && !std::exchange(has_evicted_pages_, true)) {
+  if (!file_system->check_failure() && std::exchange(needs_eviction_, false)) {
     first_page_loader->stop();
     evict_open_files(*this);
   }
@@ -149,15 +163,16 @@ Time WriterMount::poll() {
   refused_writes->poll();
   probes->keep_private_directory(kernel_inodes.has_writable_files() && !refuses_reads);
   // The probes' completions and the handlers that they release start changes, so they come first.
-  return std::min({probes->poll(), killed_writes->poll(), dirty_page_guard->poll(),
-                   file_extender->poll(), file_probes->poll(),
+  return std::min({path_calls ? path_calls->poll() : kNever, probes->poll(), killed_writes->poll(),
+                   dirty_page_guard->poll(), file_extender->poll(), file_probes->poll(),
                    inode_lock_barrier ? inode_lock_barrier->poll() : kNever,
                    write_back_barrier->poll(), file_system->poll(), session->poll()});
 }
 
 Result<void> WriterMount::save_mapped_stores() {
   const std::size_t file_count = kernel_inodes.get_mapped_inode_count();
-  if (file_count == 0 || !file_system->check_failure()) {
+  // A private volume is not published while a file is open for writing.
+  if (file_count == 0 || options.is_private || !file_system->check_failure()) {
     return {};
   }
   const Result<void> result = session->is_unmounted()
@@ -178,7 +193,7 @@ Result<void> WriterMount::stop() {
   file_system->stop_copy();
   const Result<void> mapping_result = save_mapped_stores();
   while ((inode_lock_barrier && !inode_lock_barrier->stop()) || !file_extender->stop() ||
-         !first_page_loader->stop()) {
+         !first_page_loader->stop() || (path_calls && !path_calls->stop())) {
     loop.run_once(1ms);
   }
   refuses_reads = true;
@@ -187,7 +202,7 @@ Result<void> WriterMount::stop() {
   while (append_guard && !append_guard->is_idle()) {
     loop.run_once();
   }
-  if (!session->is_unmounted() && !std::exchange(has_evicted_pages_, true)) {
+  if (!session->is_unmounted() && std::exchange(needs_eviction_, false)) {
     evict_open_files(*this);
   }
   while (!probes->is_idle()) {

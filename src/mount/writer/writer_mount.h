@@ -21,6 +21,7 @@
 #include "mount/kernel_workarounds/refused_writes.h"
 #include "mount/kernel_workarounds/size_limiter.h"
 #include "mount/kernel_workarounds/write_back_barrier.h"
+#include "mount/path_call_tracker.h"
 #include "mount/writable/writable_mount.h"
 #include "mount/writer/hole_puncher.h"
 #include "mount/writer/kernel_inodes.h"
@@ -28,7 +29,7 @@
 
 namespace ramvol {
 
-class WriterMount final : public WritableMount {
+class WriterMount : public WritableMount {
  public:
   // Reads the metadata, which runs the loop.
   static Result<std::unique_ptr<MountBackend>> create(const MountContext& context);
@@ -42,6 +43,15 @@ class WriterMount final : public WritableMount {
   }
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
+
+  // Answers a FUSE_SETATTR.
+  virtual void reply_changed_status(const FuseRequest& request, const FileStatus& status);
+  // Drops all pages of a file that is not mapped. The kernel must hold the inode's lock until
+  // `completion`, so that no write() fills a page. Also replaces the kernel's attributes if
+  // KernelInode::may_have_old_attributes is set.
+  virtual void drop_locked_pages(InodeId inode_id, HelperThread::Completion completion) {
+    file_probes->drop_pages(inode_id, std::move(completion));
+  }
 
   // Call it with the status after each write-back. Reports a file that has become incomplete.
   void record_write_back_status(const FileStatus& status);
@@ -58,6 +68,7 @@ class WriterMount final : public WritableMount {
   bool refuses_reads = false;             // The mount ends, so no page may be cached again.
 
   // start() creates these.
+  std::unique_ptr<PathCallTracker> path_calls;  // Only in WriterMode::kStrict.
   std::unique_ptr<ProbePool> probes;
   std::unique_ptr<FileProbes> file_probes;
   std::unique_ptr<FirstPageLoader> first_page_loader;
@@ -71,9 +82,12 @@ class WriterMount final : public WritableMount {
   std::unique_ptr<WriteBackBarrier> write_back_barrier;
   std::unique_ptr<InodeLockBarrier> inode_lock_barrier;  // Only if the kernel needs it.
 
- private:
+ protected:
   WriterMount(const MountContext& context, FileClock clock);
 
+ private:
+  // Receives the handlers for all threads but the probes.
+  virtual void replace_operations(fuse_lowlevel_ops& /*operations*/) {}
   Result<void> create_components();
   [[nodiscard]] InodeUse get_inode_use(InodeId inode_id) const override {
     return kernel_inodes.get_use(inode_id);
@@ -88,7 +102,8 @@ class WriterMount final : public WritableMount {
   // FUSE_RELEASE follows the queued write-backs of its file.
   const bool queues_write_backs_ = may_queue_write_backs();
   std::optional<UnmountGuard> unmount_guard_;
-  bool has_evicted_pages_ = false;
+  // No other writer can follow that of a private volume, so its pages never become old.
+  bool needs_eviction_ = !options.is_private;
 };
 
 inline WriterMount& get_writer(const FuseRequest& request) {
@@ -103,6 +118,7 @@ void reply_open_file(const FuseRequest& request, int open_flags);
 void add_entry_handlers(fuse_lowlevel_ops& operations);
 void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
+void add_guarded_file_handlers(fuse_lowlevel_ops& operations);
 void add_guarded_write_handlers(fuse_lowlevel_ops& operations);
 void add_probe_handlers(fuse_lowlevel_ops& operations, WriterMount& mount);
 

@@ -45,17 +45,21 @@ bool CopyTarget::is_voter() const {
   return own_member != nullptr && own_member->is_voter();
 }
 
+// After its first pass, a learner fetches only the volume's new writes, which a voter receives
+// without pacing. Passes that are paced below the rate of those writes would never end.
 bool CopyTarget::is_urgent() const {
-  return is_voter() || is_root_volume(store_.identity->volume_id);
+  return is_voter() || is_root_volume(store_.identity->volume_id) || store_.get_applied_index() > 0;
 }
 
 // Large chunks cost less CPU, but a write waits behind a few of them. If they are about as large as
-// the node's writes, they add about as much latency as those have.
+// the node's writes, they add about as much latency as those have. The node's CopyChunkSizer
+// makes them larger while that adds little.
 std::uint32_t CopyTarget::get_chunk_page_count() const {
   const std::uint32_t max_count = context_.raft.tuning.copy_chunk_pages;
   const auto count = static_cast<std::uint32_t>(2 * context_.mean_write_pages);
-  return is_urgent() ? max_count
-                     : std::min(std::max(count, volume_tuning::kMinChunkPages), max_count);
+  return is_urgent()
+             ? max_count
+             : std::min(std::max(count, context_.copy_chunk_sizer.get_page_count()), max_count);
 }
 
 void CopyTarget::request_chunk() {
@@ -144,6 +148,10 @@ void CopyTarget::handle_chunk(const CopyChunk& chunk, Bytes payload) {
     retry_delay = {};
   } else {
     selector_.record_chunk(latency);
+    if (chunk.response.end_key != kEndPageKey) {
+      context_.copy_chunk_sizer.record_chunk(store_.identity->volume_id, latency,
+                                             context_.raft.tuning.copy_chunk_pages);
+    }
     if (store_chunk(chunk, payload)) {
       if (!requests_.empty() && store_.is_copying() && !sweep_key_) {
         return;

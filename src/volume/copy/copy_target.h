@@ -27,8 +27,8 @@ class CopyTarget {
   CopyTarget(VolumeContext& context, RaftNode& raft)
       : context_(context), raft_(raft), store_(raft.get_state().store) {}
 
-  // Requests the next chunk if a pass is running and its pipeline has space. A learner only joins
-  // the context's waiting_copy_targets, whose consumer calls send_request().
+  // Requests the next chunk if a pass is running and its pipeline has space. A learner's first pass
+  // only joins the context's waiting_copy_targets, whose consumer calls send_request().
   void request_chunk();
   // Returns the id of the request, or nothing if none is due or its link is not yet open.
   std::optional<std::uint64_t> send_request();

@@ -37,6 +37,7 @@ class PageGuard {
   [[nodiscard]] bool delays_repair(const BatchView& batch) const;
   // Repeats the requests of unfinished repairs.
   void request_repairs();
+  [[nodiscard]] bool has_repairs() const { return !repairs_.empty(); }
 
   // Checks the next pages, and subtracts them from `page_budget`. Returns true at the end of the
   // volume, and then starts over.

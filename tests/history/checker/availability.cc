@@ -243,7 +243,8 @@ bool is_delayed_by_reader(const VolumeHistory& history, std::span<const Event> e
   constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
   return std::ranges::any_of(events, [&](const Event& event) {
     const auto is_stopped_reader = [&](const ClientHistory& client) {
-      return !client.is_writer() && client.name.starts_with("mount.") &&
+      return !client.is_writer() &&
+             (client.name.starts_with("mount.") || client.has_read_lease()) &&
              event.affects_client(client);
     };
     return (event.kind == EventKind::kKill ||

@@ -14,6 +14,7 @@ namespace {
 
 const Caller kRootCaller;
 const Caller kDeferringCaller{.defers_acknowledgement = true};  // Only matters with write-back.
+constexpr Duration kSessionEndTimeout = 500ms;                  // That of a real mount.
 
 EntryName get_entry_name(std::size_t file_index) {
   return {kRootInodeId, fmt::format("file-{}", file_index)};
@@ -256,11 +257,21 @@ class FileReader : public FileActor {
     if (!random_.draw_boolean(0.05)) {
       return schedule_step([this] { start_step(); });
     }
-    if (workload_.is_cooperative() || !random_.draw_boolean(volume_.abandon_probability)) {
-      kernel_->forget_inode(std::exchange(held_id_, 0));
-      kernel_->get_session().stop();
+    if (!workload_.is_cooperative() && random_.draw_boolean(volume_.abandon_probability)) {
+      return unmount_volume();
     }
-    unmount_volume();
+    kernel_->forget_inode(std::exchange(held_id_, 0));
+    kernel_->get_session().stop();
+    await_session_end(kSessionEndTimeout);
+  }
+
+  // Like ReaderMount::end_reader_session(). The last poll may have to wait for an earlier one.
+  void await_session_end(Duration timeout) {
+    static constexpr Duration kCheckInterval = 5ms;
+    if (kernel_->get_session().has_ended() || timeout <= Duration::zero()) {
+      return unmount_volume();
+    }
+    client_.post_task([=, this] { await_session_end(timeout - kCheckInterval); }, kCheckInterval);
   }
 
   std::unique_ptr<SimulatedKernel> kernel_;

@@ -157,13 +157,19 @@ class RootOperator : public Operator {
     const Callback<void> callback = create_callback<void>(
         fmt::format("set ttl={}s of volume_id={}", to_seconds(ttl), volume_id),
         {ErrorCode::kNotFound});
-    client_.get_root_client().update_volume(volume_id, {.ttl = ttl}, [=, this](const auto& result) {
+    const auto handle_result = [=, this, &volume](Result<void> result) {
       updated_volume_ids_.erase(volume_id);
       if (result && ttl == 0s) {
         volume_ids_with_ttl_.erase(volume_id);
       }
+      // A recovered root keeps a volume that was deleted meanwhile as a layer of unknown clones.
+      if (!result && result.error().code == ErrorCode::kInvalidArgument && volume.may_be_deleted &&
+          cluster_.has_lost_root() && result.error().message.starts_with("volume=layer.")) {
+        result.error().code = ErrorCode::kNotFound;
+      }
       callback(result);
-    });
+    };
+    client_.get_root_client().update_volume(volume_id, {.ttl = ttl}, handle_result);
   }
 
   void drain_node() {

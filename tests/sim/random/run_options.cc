@@ -97,8 +97,14 @@ RunOptions draw_run_options(std::uint64_t seed) {
   cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
   cluster.tuning = draw_tuning(random);
   cluster.control_tuning = draw_control_tuning(random);
+  if (seed % 3 != 0) {
+    cluster.tuning.dormancy_delay = seed % 3 == 1 ? 1ms : 700ms;
+    cluster.tuning.dormancy_refresh_interval = 5s;
+  }
   if (seed % 16 >= 8) {
     cluster.control_tuning.busy_answers_per_second = 2;
+    cluster.control_tuning.min_relayed_node_count = seed % 32 >= 16 ? 3 : 6;
+    cluster.control_tuning.relay_count = 1;
   }
   cluster.failure_domain_count = random.draw_choice({0, 0, 3, 4});
   cluster.network = draw_network_options(random);

@@ -24,7 +24,10 @@ constexpr std::array kRaftMessageNames = {"",
                                           "relay_refusal",
                                           "renewal",
                                           "renewal_response",
-                                          "start_copy_log"};
+                                          "start_copy_log",
+                                          "start_dormancy",
+                                          "end_dormancy",
+                                          "node_heartbeat"};
 
 template <Record T>
 std::optional<T> parse_record(const Frame& frame, FrameType expected_type) {

@@ -88,7 +88,8 @@ class Host {
   // Hosts with the same link are on one machine. Set it before the host's first connection.
   MachineLink* machine_link = nullptr;
   CpuCosts cpu_costs;
-  Duration cpu_time{};                 // The sum of those costs so far.
+  Duration cpu_time{};            // The sum of those costs so far.
+  Duration send_barrier_delay{};  // For how long I/O threads read the lent memory after a flush.
   bool has_handshake_backlog = false;  // Only what its runtime reports: it delays nothing.
   bool refuses_connections = false;    // As a firewall can make it, although it listens.
 

@@ -169,6 +169,10 @@ void Process::send(ConnectionId connection_id, FrameType type, std::initializer_
   for (const Bytes part : payload) {
     packet.content.append(to_string_view(part));
     borrowed_payloads_.push_back({part, compute_crc32c(part)});
+    if (host_.send_barrier_delay > 0s && part.data() >= lent_memory_.data() &&
+        part.data() < std::to_address(lent_memory_.end())) {
+      lent_payloads_.push_back(borrowed_payloads_.back());
+    }
   }
   socket.queued_bytes += packet.content.size();
   socket.queued_packets.push_back(std::move(packet));
@@ -177,13 +181,28 @@ void Process::send(ConnectionId connection_id, FrameType type, std::initializer_
   }
 }
 
-void Process::flush() {
-  for (const BorrowedPayload& payload : borrowed_payloads_) {
+void Process::verify_payloads(std::span<const BorrowedPayload> payloads,
+                              std::string_view end_name) {
+  for (const BorrowedPayload& payload : payloads) {
     if (compute_crc32c(payload.bytes) != payload.checksum) {
-      scheduler_.report_violation("{} changed a payload of length={} between send() and flush()",
-                                  host_.get_name(), payload.bytes.size());
+      scheduler_.report_violation("{} changed a payload of length={} between send() and {}",
+                                  host_.get_name(), payload.bytes.size(), end_name);
     }
   }
+}
+
+std::uint64_t Process::pass_send_barrier(std::uint64_t position) {
+  if (scheduler_.get_time() >= pending_barrier_.pass_time) {
+    verify_payloads(pending_barrier_.payloads, "its barrier");
+    const Duration delay = lent_payloads_.empty() ? 0s : host_.send_barrier_delay;
+    passed_position_ = delay > 0s ? pending_barrier_.position : position;
+    pending_barrier_ = {position, scheduler_.get_time() + delay, std::exchange(lent_payloads_, {})};
+  }
+  return passed_position_;
+}
+
+void Process::flush() {
+  verify_payloads(borrowed_payloads_, "flush()");
   borrowed_payloads_.clear();
   for (const ConnectionId connection_id : flushable_connection_ids_) {
     if (const auto entry = sockets_.find(connection_id); entry != sockets_.end()) {

@@ -75,6 +75,8 @@ class Process : public Runtime {
   void send(ConnectionId connection_id, FrameType type, std::initializer_list<Bytes> body,
             std::span<const Bytes> payload) override;
   void flush() override;
+  void lend_memory(Bytes memory) override { lent_memory_ = memory; }
+  std::uint64_t pass_send_barrier(std::uint64_t position) override;
   std::size_t get_queued_bytes(ConnectionId connection_id) override;
   bool check_transfer_progress(ConnectionId connection_id) override;
   IpAddress get_peer_ip(ConnectionId connection_id) override;
@@ -99,6 +101,13 @@ class Process : public Runtime {
     std::uint32_t checksum;
   };
 
+  struct SendBarrier {
+    std::uint64_t position = 0;
+    SimulatedTime pass_time{};
+    std::vector<BorrowedPayload> payloads;
+  };
+
+  void verify_payloads(std::span<const BorrowedPayload> payloads, std::string_view end_name);
   void schedule_step(SimulatedTime time);
   void run_step();
   void charge_cpu_time(Duration duration);
@@ -140,6 +149,10 @@ class Process : public Runtime {
   std::deque<std::shared_ptr<Socket>> control_sockets_;  // Readable ones that wait for CPU time.
   std::vector<ConnectionId> flushable_connection_ids_;
   std::vector<BorrowedPayload> borrowed_payloads_;
+  Bytes lent_memory_;
+  std::vector<BorrowedPayload> lent_payloads_;  // Those that follow pending_barrier_.
+  SendBarrier pending_barrier_;
+  std::uint64_t passed_position_ = 0;
 };
 
 }  // namespace ramvol::sim

@@ -124,6 +124,11 @@ TEST(MajorityLoss, IsNotInferredFromAnOutdatedRoute) {
   for (SimulatedNode* node : former_members) {
     node->replace_anchor();
     cluster.advance_time(10s);
+    // The rebuild may have chosen the new anchor, which the client below can reach.
+    ASSERT_OK(cluster.get_operator_client()
+                  .call_root(&RootClient::drain_node, node->get_name(), true)
+                  .wait_for_result());
+    ASSERT_TRUE(cluster.poll_until([&] { return !node->get_status(scenario.volume_id); }, 10s));
   }
   ASSERT_EQ(cluster.count_lost_members(scenario.volume_id), 0);
 

@@ -18,6 +18,20 @@ class CacheDeletion : public testing::Test, protected CloneScenario {
     return call_root(&RootClient::publish_cache, key, clone_id, Duration(1h));
   }
 
+  // Runs `action` between the two requests of a deletion, after the key has expired.
+  void delete_expiring_key(const std::function<void()>& action) {
+    filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+      return envelope.request().has_delete_cache() ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    const auto deletion = cluster.add_client().call_root(&RootClient::delete_cache, "key");
+    cluster.advance_time(2s);
+    ASSERT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
+    action();
+    network.set_frame_filter({});
+    network.release_held_frames();
+    ASSERT_OK(deletion.wait_for_result());
+  }
+
   // Returns the number of deletions in the pages of the root leader.
   std::size_t count_deletion_records() {
     std::size_t record_count = 0;
@@ -107,6 +121,33 @@ TEST_F(CacheDeletion, DeletesAVersionThatIsPublishedAfterItsLookup) {
   network.release_held_frames();
 
   ASSERT_OK(deletion.wait_for_result());
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+TEST_F(CacheDeletion, ThatSparesALaterVersionStillEndsThePublicationsOfEarlierJobs) {
+  publish_version("key", "version1", /*key_ttl=*/1s);
+  const VolumeId job_id = start_job({"branch", "key"});
+  VolumeId later_job_id{};
+
+  delete_expiring_key([&] {
+    publish_version("key", "version2");
+    later_job_id = start_job({"key"});
+  });
+
+  EXPECT_ERROR(publish_clone("branch", job_id), ErrorCode::kNotFound);
+  EXPECT_EQ(clone_cache({"key"}).restored_key, "key");
+  EXPECT_OK(publish_clone("key", later_job_id));
+}
+
+TEST_F(CacheDeletion, DeletesTheVersionOfAnEarlierJobThatHasReplacedALaterOne) {
+  publish_version("key", "version1", /*key_ttl=*/1s);
+  const VolumeId job_id = start_job({"key"});
+
+  delete_expiring_key([&] {
+    publish_version("key", "version2");
+    ASSERT_OK(publish_clone("key", job_id));
+  });
+
   EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
 }
 

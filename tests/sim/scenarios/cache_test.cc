@@ -153,6 +153,22 @@ TEST_F(Caches, PublishOnlyASealedVolumeThatStillExists) {
   EXPECT_EQ(read_version("key"), "empty");
 }
 
+// The root keeps the record of a deleted clone until its last replica is gone.
+TEST_F(Caches, PublishNoDeletedVolumeThatStillHasAReplica) {
+  const VolumeId clone_id = clone_cache({"key"}).route.volume_id;
+  ASSERT_OK(write_and_release(clone_id, "too late"));
+  cluster.advance_time(1s);
+  SimulatedNode& silent_node = *cluster.get_followers(clone_id).back();
+  silent_node.stop_daemon();
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, clone_id));
+
+  EXPECT_ERROR(call_root(&RootClient::publish_cache, "key", clone_id, Duration(1h)),
+               ErrorCode::kNotFound);
+
+  silent_node.start_daemon();
+  EXPECT_EQ(read_version("key"), "empty");
+}
+
 TEST_F(Caches, IgnoreARepeatedPublication) {
   const VolumeId first_id = publish_version("key", "version1");
   publish_version("key", "version2");

@@ -215,9 +215,23 @@ TEST(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
 }
 
 // Only the warning of another leader gets through.
-TEST_F(GroupTest, WaitsLongerForASilentLeaderAfterAnotherHasReportedLosses) {
+// The parameter is whether the warning reaches the group's followers only through other nodes.
+class LossWarning : public testing::TestWithParam<bool>, protected GroupScenario {
+ protected:
+  LossWarning() : GroupScenario({.node_count = 6}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(IsForwarded, LossWarning, testing::Bool());
+
+TEST_P(LossWarning, MakesFollowersWaitLongerForAnotherSilentLeader) {
   const SimulatedNode& other_leader = cluster.get_node(3);
-  ASSERT_OK(cluster.create_volume({.node_indexes = {3, 1, 2}}));
+  if (GetParam()) {
+    ASSERT_OK(cluster.create_volume({.node_indexes = {3, 4, 5}}));
+    ASSERT_OK(cluster.create_volume({.node_indexes = {4, 1, 2}}));
+  } else {
+    ASSERT_OK(cluster.create_volume({.node_indexes = {3, 1, 2}}));
+  }
+  cluster.advance_time(500ms);
   network.set_packet_editor([&](const Host& source, const Host&, Packet& packet) {
     if (&source == &other_leader && packet.frame_type == FrameType::kRaftMessage) {
       auto message = load_record<RaftMessage>(packet.get_frame().body);

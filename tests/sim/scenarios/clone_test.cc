@@ -221,6 +221,7 @@ TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRoot) {
   EXPECT_EQ(route.layers[0].volume_id, parent_id);
   EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
   ASSERT_OK(call_root(&RootClient::delete_volume, "clone"));
+  ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));  // Most grantors were silent.
   ASSERT_TRUE(wait_for_volumes({parent_id}));
   ASSERT_OK(call_root(&RootClient::delete_volume, route.layers[0].name));
   EXPECT_TRUE(wait_for_volumes({}));

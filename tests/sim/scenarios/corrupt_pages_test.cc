@@ -132,7 +132,7 @@ TEST_F(CorruptLeaderWithPartialWrite, DestroysNoIntactPageOfASilentFollower) {
   EXPECT_TRUE(read_text(2 * kPageSize).ends_with(page));
 }
 
-TEST_F(CorruptLeader, DISABLED_CommitsWithAFollowerThatNeedsACopy) {
+TEST_F(CorruptLeader, CommitsWithAFollowerThatNeedsACopy) {
   EXPECT_TRUE(write_within_failover("another page"));
   node_b.start_daemon();
   cluster.advance_time(5s);

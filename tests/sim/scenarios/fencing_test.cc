@@ -41,7 +41,7 @@ TEST_P(Fencing, DoesNotExtendAnAttachmentAcrossLeaderChanges) {
   EXPECT_OK(successor.write_bytes(0, "current"));
 }
 
-// docs/files.md states this bound for a retried job.
+// docs/jobs.md states this bound for a retried job.
 TEST_P(Fencing, DelaysASuccessorByOneElectionIfTheLeaderFailsNearTheExpiry) {
   const SimulatedTime pause_time = cluster.get_time();
   writer.get_client().pause_host(ClockMode::kFrozen);

@@ -99,7 +99,7 @@ TEST_F(LateTimeout, IsNotCausedBySaturationWithoutProgress) {
 
 // Round trips vary by more than the target delay, as on a full link. The followers are silent in
 // turn, so the client's pings to them look lost.
-TEST(FailingPeers, DoNotStarveTheReadsOfAClient) {
+void read_beside_cuts(Duration cut_duration, Duration timeout) {
   GroupScenario scenario({.network = {.min_latency = 1ms, .max_latency = 40ms}});
   SimulatedCluster& cluster = scenario.cluster;
   const SimulatedClient& client = scenario.writer.get_client();
@@ -107,14 +107,22 @@ TEST(FailingPeers, DoNotStarveTheReadsOfAClient) {
                                                                         SimulatedNode* other_node) {
     scenario.network.block_link(*silent_node, client);
     scenario.network.unblock_link(*other_node, client);
-    cluster.get_scheduler().schedule_after(
-        1600ms, [&cut_in_turn, silent_node, other_node] { cut_in_turn(other_node, silent_node); });
+    cluster.get_scheduler().schedule_after(cut_duration, [&cut_in_turn, silent_node, other_node] {
+      cut_in_turn(other_node, silent_node);
+    });
   };
   cut_in_turn(&scenario.node_b, &scenario.node_c);
 
   for (const SimulatedTime end_time = cluster.get_time() + 30s; cluster.get_time() < end_time;) {
-    ASSERT_OK(scenario.writer.start_read(0, kMiB).wait_for_result(3s));
+    ASSERT_OK(scenario.writer.start_read(0, kMiB).wait_for_result(timeout));
   }
+}
+
+TEST(FailingPeers, DoNotStarveTheReadsOfAClient) { read_beside_cuts(1600ms, /*timeout=*/3s); }
+
+// This is a known issue: each pong after such a cut looks like a retransmission on a full link.
+TEST(FailingPeers, DISABLED_DoNotStarveTheReadsOfAClientByShortCuts) {
+  read_beside_cuts(400ms, /*timeout=*/10s);
 }
 
 // The reply to the largest read arrives in small chunks, which takes over 20 s.

@@ -193,24 +193,39 @@ TEST_F(RootLease, DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
   EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
-TEST_F(RootLease, AllowsNoSecondRecoveryThroughTheReplacementOfFencedGrantors) {
-  Nodes old_nodes = list_nodes(0, 2);
-  std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));
-  separate_nodes(old_nodes);
-  // Node 2 to 4 elect a leader, which the first recovery must not find.
-  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
-    return envelope.request().has_get_status() ? FrameAction::kDrop : FrameAction::kDeliver;
-  });
-  cluster.get_operator_client().call_root(&RootClient::recover_root);
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(2)); }, 30s));
+class RecoveryBehindPartition : public RootLease {
+ protected:
+  // Recovers the root on node 2 to 4 and 8 to 10. Then `replaced_nodes` get new anchors on the
+  // other side of the partition, where a second recovery must fail.
+  void check_refusal_after_replacement(const Nodes& replaced_nodes) {
+    Nodes old_nodes = list_nodes(0, 2);
+    std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));
+    separate_nodes(old_nodes);
+    // Node 2 to 4 elect a leader, which the first recovery must not find.
+    filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+      return envelope.request().has_get_status() ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    cluster.get_operator_client().call_root(&RootClient::recover_root);
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(2)); }, 30s));
 
-  std::ranges::copy(list_nodes(9, 11), std::back_inserter(old_nodes));
-  network.heal_partitions();
-  separate_nodes(old_nodes);
-  std::ranges::for_each(list_nodes(9, 11), &SimulatedNode::replace_anchor);
+    std::ranges::copy(replaced_nodes, std::back_inserter(old_nodes));
+    network.heal_partitions();
+    separate_nodes(old_nodes);
+    std::ranges::for_each(replaced_nodes, &SimulatedNode::replace_anchor);
 
-  EXPECT_ERROR(old_client.call_root(&RootClient::recover_root).wait_for_result(),
-               ErrorCode::kNoQuorum);
+    EXPECT_ERROR(old_client.call_root(&RootClient::recover_root).wait_for_result(),
+                 ErrorCode::kNoQuorum);
+  }
+};
+
+TEST_F(RecoveryBehindPartition, IsRefusedAfterTheReplacementOfFencedGrantors) {
+  check_refusal_after_replacement(list_nodes(9, 11));
+}
+
+// This is a known issue: replaced root voters count for neither side.
+TEST_F(RecoveryBehindPartition, DISABLED_IsRefusedAfterTheReplacementOfFencedVoters) {
+  check_refusal_after_replacement(list_nodes(3, 5));
 }
 
 TEST_F(RootLease, LapsesWithoutMostNodesAndStatusSaysWhy) {

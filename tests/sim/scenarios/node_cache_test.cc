@@ -27,6 +27,43 @@ class NodeCacheOwners : public testing::Test, protected NodeCacheScenario {
       return sum_counter(&Counters::client_bytes) > other_nodes.size() * stored_bytes / 3;
     }));
   }
+
+  // Gives every node a directory with three cells, in which the first `home_owner_count` of
+  // other_nodes form the volume's home cell.
+  void set_home_cell(std::size_t home_owner_count) {
+    const auto encode_entries = [&](std::uint32_t home_cell) {
+      std::string entries;
+      for (const SimulatedNode& node : cluster.get_nodes()) {
+        const std::size_t index = std::ranges::find(other_nodes, &node) - other_nodes.begin();
+        const std::uint32_t cell =
+            index < home_owner_count ? home_cell : (home_cell + index % 2) % 3 + 1;
+        const NodeEntry entry{node.get_incarnation(), node.get_address(), 1, cell};
+        entries += to_string_view(get_record_bytes(entry));
+      }
+      return entries;
+    };
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      node.call_data_plane([&](DataPlane& data_plane) {
+        NodeDirectory& directory = data_plane.get_node_cache().get_directory();
+        directory.request_entries = nullptr;
+        directory.handle_entries(to_bytes(encode_entries(1)));
+        directory.handle_entries(to_bytes(encode_entries(directory.select_home_cell(volume_id))));
+      });
+    }
+  }
+
+  std::uint64_t count_replica_bytes_beside_paused_owner(std::size_t home_owner_count) {
+    set_home_cell(home_owner_count);
+    start_jobs_and_wait_for_a_third();
+
+    other_nodes[0]->pause_host();
+
+    EXPECT_TRUE(wait_for_jobs(2s));
+    EXPECT_GT(sum_counter(&Counters::bypass_count), 0);
+    const std::uint64_t bytes = sum_counter(&Counters::received_replica_bytes);
+    other_nodes[0]->resume_host();
+    return bytes;
+  }
 };
 
 TEST_F(NodeCaches, FetchTheChunksOfASingleJobOnceAndFromTheReplicas) {
@@ -171,18 +208,17 @@ TEST_F(NodeCacheOwners, DoNotWaitForEachOtherIfEachTakesTheOtherForTheOwner) {
   EXPECT_EQ(sum_direct_read_bytes(), 0);
 }
 
-TEST_F(NodeCacheOwners, AreBypassedWhilePaused) {
-  start_jobs_and_wait_for_a_third();
-  SimulatedNode& owner = get_busiest_owner();
+// All nodes agree on the next owner, so only the chunks of the paused one are fetched again.
+TEST_F(NodeCacheOwners, AreBypassedForAnotherOwnerOfTheHomeCellWhilePaused) {
+  EXPECT_LT(count_replica_bytes_beside_paused_owner(/*home_owner_count=*/3), stored_bytes * 3 / 2);
+}
 
-  owner.pause_host();
+// Each of the two other cells then fetches each chunk from the replicas.
+TEST_F(NodeCacheOwners, AreBypassedOnceForEachCellWhileTheOnlyOneOfTheHomeCellIsPaused) {
+  const std::uint64_t bytes = count_replica_bytes_beside_paused_owner(/*home_owner_count=*/1);
 
-  EXPECT_TRUE(wait_for_jobs(2s));
-  EXPECT_GT(sum_counter(&Counters::bypass_count), 0);
-  // The others agree on the next owner. So even if the home cell has no other one, each of the
-  // three cells fetches a chunk only once.
-  EXPECT_LE(sum_counter(&Counters::received_replica_bytes), 3 * stored_bytes);
-  owner.resume_host();
+  EXPECT_GT(bytes, stored_bytes * 3 / 2);
+  EXPECT_LE(bytes, 3 * stored_bytes);
 }
 
 TEST_F(NodeCacheOwners, AreBypassedAtOnceAfterTheirAnchorWasKilled) {

@@ -109,5 +109,39 @@ TEST_P(RepairedPath, ThatFailedTwiceCausesNoElectionAtTheNextCut) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepairedPath, testing::Range<std::uint64_t>(1, 11));
 
+// The same with cuts in one direction. The leader's clock rate is 1 + `clock_rate_error`, and that
+// of its followers is 1 - `clock_rate_error`.
+void check_one_way_cuts(bool cuts_leader_output, double clock_rate_error) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    GroupScenario scenario({.seed = seed,
+                            .node_count = 3,
+                            .network = {.has_retransmission_backoff = true},
+                            .checks_every_step = false});
+    scenario.node_a.get_clock().set_rate(1 + clock_rate_error);
+    scenario.node_b.get_clock().set_rate(1 - clock_rate_error);
+    scenario.node_c.get_clock().set_rate(1 - clock_rate_error);
+    scenario.cluster.advance_time(1s + seed * 25ms);
+    for (const SimulatedNode* follower : {&scenario.node_c, &scenario.node_c, &scenario.node_b}) {
+      cuts_leader_output ? scenario.network.block_link(scenario.node_a, *follower)
+                         : scenario.network.block_link(*follower, scenario.node_a);
+      scenario.cluster.advance_time(3s);
+      scenario.network.heal_partitions();
+      scenario.cluster.advance_time(1s);
+    }
+
+    EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1}) << "seed=" << seed;
+  }
+}
+
+// The follower's frames still pass the proxy, so the leader's link is not silent.
+TEST(OneWayCuts, CauseNoElection) {
+  check_one_way_cuts(/*cuts_leader_output=*/true, /*clock_rate_error=*/0);
+}
+
+// This is a known issue: the leader steps down before its follower has left the proxy.
+TEST(OneWayCuts, DISABLED_CauseNoElectionWithAFastClockOnTheLeader) {
+  check_one_way_cuts(/*cuts_leader_output=*/false, /*clock_rate_error=*/0.2);
+}
+
 }  // namespace
 }  // namespace ramvol::sim

@@ -165,6 +165,26 @@ TEST_F(Outputs, AreAbortedIfTheJobDiesAfterTheSeal) {
   EXPECT_ERROR(publish_output(output_id), ErrorCode::kNotFound);
 }
 
+TEST_F(Outputs, KeepTheReplacedVolumeForAReaderThatRestartedDaemonsHaveForgotten) {
+  const VolumeId replaced_id = seal_output();
+  ASSERT_OK(publish_output(replaced_id));
+  // With the ttl of its creation in the route, a reader would log a renewal at once.
+  cluster.get_volumes().at(replaced_id).route.parameters.ttl = 0s;
+  cluster.advance_time(1min);
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+  const Attachment reader = cluster.attach_reader(replaced_id).value();
+  for (SimulatedNode* node : get_voters(replaced_id)) {
+    node->crash_daemon();
+  }
+
+  ASSERT_OK(publish_output(output_id));
+  cluster.advance_time(1min);
+
+  EXPECT_OK(reader.read_bytes(0, 4));
+  EXPECT_OK(reader.start_release(ReleaseAction::kKeep).wait_for_result());
+  EXPECT_TRUE(wait_for_volumes({output_id}));
+}
+
 TEST_F(Outputs, ReplaceNothingOnceTheyAreLost) {
   const VolumeId output_id = seal_output(/*replaces_existing=*/true);
   cluster.advance_time(1s);

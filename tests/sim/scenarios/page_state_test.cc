@@ -212,6 +212,17 @@ TEST_F(PageState, KeepsAFreedPageUntilItsSendIsFlushed) {
   EXPECT_TRUE(payload == kOldPage);
 }
 
+// Each overwrite frees the page that the leader's I/O thread is still sending for the previous one.
+TEST_F(PageState, KeepsAFreedPageUntilItsSendBarrierIsPassed) {
+  node_a.send_barrier_delay = 20ms;
+  for (int index = 0; index < 200; ++index) {
+    const std::string page(kPageSize, static_cast<char>(index));
+    ASSERT_OK(writer.write_bytes(0, page));
+    ASSERT_TRUE(writer.read_bytes(0, kPageSize).value() == page);
+  }
+  EXPECT_TRUE(wait_for_convergence());
+}
+
 // Each insertion at the front of a leaf saves the leaf in the undo log, so the batch needs several
 // transactions. The follower receives nothing after its restart, so only recovery can complete it.
 TEST(InterruptedApply, IsCompletedByRecovery) {

@@ -190,6 +190,20 @@ TEST_F(BlockLeases, AreRevokedFromARepeatedlySlowHolderForAWhile) {
   EXPECT_EQ(read_locally(0), 'b');
 }
 
+TEST(LeasedAttach, WaitsBrieflyForTheFeatureLevelOfItsGroup) {
+  GroupScenario scenario({.node_count = 3, .feature_level = kReadLeaseFeatureLevel - 1},
+                         {.kind = VolumeKind::kBlock});
+  SimulatedClient& client = scenario.cluster.add_client({.leases_reads = true});
+  EXPECT_ERROR(client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result(),
+               ErrorCode::kInvalidArgument);
+
+  const auto attach = client.start_attach(scenario.volume_id, /*is_writer=*/false);
+  scenario.cluster.advance_time(1s);
+  scenario.cluster.raise_feature_level();
+
+  EXPECT_OK(attach.wait_for_result());
+}
+
 class FileLeases : public testing::Test, protected GroupScenario {
  protected:
   FileLeases() {
@@ -230,7 +244,17 @@ TEST_F(FileLeases, NameOnlyTheInodesThatAWriteChanges) {
 }
 
 TEST_F(FileLeases, RegisterAFileThatWasOpenedUnderThemBeforeItsNextChange) {
+  filter_frames(FrameAction::kHold, [](const Host&, const Host&, const Frame& frame) {
+    return frame.type == FrameType::kClientRequest &&
+           load_record<ClientRequest>(frame.body).type == RequestType::kPollSession;
+  });
+  const SimulatedTime release_time = cluster.get_time() + kReaderPollDuration / 3;
+  cluster.get_scheduler().schedule_after(kReaderPollDuration / 3, [this] {
+    clear_frame_filter();
+    network.release_held_frames();
+  });
   reader.open_file("log");
+  ASSERT_LT(cluster.get_time(), release_time) << "the open has waited for its registration";
 
   EXPECT_TRUE(output.append_byte(log_id));
 

@@ -171,6 +171,10 @@ TEST_P(RecoveredRoot, FreesAParentOnlyOnceEveryNodeHasReported) {
   start_daemons(nodes);
 
   ASSERT_TRUE(wait_for_volumes({parent_id, clone_id}));
+  if (!GetParam()) {  // Otherwise most grantors have answered, and the inventories alone decide.
+    ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
+  }
+  cluster.advance_time(1s);
   cluster.get_volumes().at(clone_id).route = call_root(&RootClient::find_volume, "clone").value();
   EXPECT_EQ(read_layer(cluster.attach_reader(clone_id).value(), 0), "inherits");
   ASSERT_OK(call_root(&RootClient::delete_volume, "clone"));

@@ -158,6 +158,32 @@ TEST(RootVolumes, RefusesACreationWithTwoNodesAndLeavesNothingBehind) {
   EXPECT_ERROR(scenario.call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
 }
 
+// The paused gateway forwards the attempt when it resumes, which is after the end of its call.
+TEST(RootVolumes, LeavesNothingBehindOfACreationThatAPausedGatewayHolds) {
+  RootScenario scenario({.node_count = 3});
+  SimulatedNode& gateway = *scenario.get_voters(scenario.get_root_id())[1];
+  SimulatedClient& client = scenario.cluster.add_client({.colocated_node = &gateway});
+  bool has_sent_attempt = false;
+  scenario.filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
+    has_sent_attempt |= &source == &client && envelope.request().has_attempt();
+    return FrameAction::kDeliver;
+  });
+  const auto creation =
+      client.call_root(&RootClient::create_volume, CreateVolumeOptions{"volume", {kMiB}});
+  ASSERT_TRUE(scenario.cluster.wait_until([&] { return has_sent_attempt; }));
+  gateway.pause_host();
+  scenario.network.set_frame_filter({});
+
+  const Result<VolumeRoute> route = creation.wait_for_result();
+
+  ASSERT_FALSE(route);
+  EXPECT_THAT(route.error().code, testing::AnyOf(ErrorCode::kNoQuorum, ErrorCode::kUnknownOutcome));
+  gateway.resume_host();
+  scenario.cluster.advance_time(3s);
+  ASSERT_TRUE(scenario.wait_until_settled(3s));
+  EXPECT_ERROR(scenario.call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
+}
+
 TEST_F(RootTest, AvoidsANodeThatCannotCreateAReplica) {
   // The root does not know this replica, which takes all of the node's capacity.
   cluster.get_node(6).call_data_plane([](DataPlane& data_plane) {

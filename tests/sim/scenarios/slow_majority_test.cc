@@ -1,5 +1,4 @@
-// A reachable majority whose follower is slow. The disabled cases are open bugs, which
-// tests/system/test_core_known_issues.py runs.
+// A reachable majority whose follower is slow.
 #include "sim/scenarios/group_scenario.h"
 #include "wire/volume_state.h"
 

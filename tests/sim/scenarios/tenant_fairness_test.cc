@@ -156,6 +156,40 @@ TEST_P(LinkFairness, GivesATenantWithOneVolumeMoreThanThatVolumesShare) {
   EXPECT_GT(flood_bytes, (flood_bytes + other_bytes) / 3);
 }
 
+// The link's own limit tolerates a queue of 25 ms, in which the other tenant's writes would wait.
+TEST_F(LinkFairness, KeepsAFloodsQueueShortOnAFastLink) {
+  scenario.create_tenant("flood");
+  const Caller other = scenario.create_tenant("other");
+  const VolumeId volume_id =
+      scenario
+          .create_as(other,
+                     {"small", {.size_bytes = kPageSize, .kind = VolumeKind::kBlock}, "node-0"})
+          .value()
+          .volume_id;
+  const Attachment writer = scenario.cluster.attach_writer(volume_id).value();
+  for (SimulatedNode& node : scenario.cluster.get_nodes()) {
+    node.machine_link = &links.emplace_back();
+  }
+  constexpr double kLinkBytesPerSecond = 4e9 / 8;
+  links.front().uplink.bytes_per_second = kLinkBytesPerSecond;
+  for (int count = 0; count < 15; ++count) {
+    start_writer("flood", flood_bytes);
+  }
+  scenario.cluster.advance_time(1200ms);
+
+  flood_bytes = 0;
+  const SimulatedTime start_time = scenario.cluster.get_time();
+  constexpr int kWriteCount = 40;
+  for (int count = 0; count < kWriteCount; ++count) {
+    ASSERT_OK(writer.write_bytes(0, "small"));
+  }
+
+  const Duration duration = scenario.cluster.get_time() - start_time;
+  fmt::print("write_ms={} flood_bytes={}\n", 1e3 * to_seconds(duration) / kWriteCount, flood_bytes);
+  EXPECT_LT(duration / kWriteCount, 8ms);
+  EXPECT_GT(static_cast<double>(flood_bytes), 0.4 * kLinkBytesPerSecond * to_seconds(duration));
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, LinkFairness,
                          testing::Values(&MachineLink::downlink, &MachineLink::uplink));
 

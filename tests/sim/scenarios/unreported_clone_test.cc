@@ -8,7 +8,8 @@ namespace {
 // Node 0 to 4 are the root voters. With 18 nodes, most grantors survive them and three more.
 class UnreportedClone : public testing::Test, protected CloneScenario {
  protected:
-  UnreportedClone() : CloneScenario({.node_count = 18}) {}
+  explicit UnreportedClone(std::size_t node_count = 18)
+      : CloneScenario({.node_count = node_count}) {}
 
   // Repeats `create` until its volume has no replica on a root voter or on the parent's nodes.
   VolumeId place_apart(const std::function<VolumeId()>& create) {
@@ -140,6 +141,86 @@ TEST_F(UnreportedClone, HasMostReplicasOnNodesThatTheGrantorsHaveCounted) {
   };
 
   EXPECT_FALSE(clone_parent_until([&] { return count_new_voters() > 1; }, 20));
+}
+
+// The root voters are half of the grantors, so they count new nodes without any other grantor.
+class UnreportedCloneOfTenNodes : public UnreportedClone {
+ protected:
+  UnreportedCloneOfTenNodes() : UnreportedClone(/*node_count=*/10) {}
+
+  void check_parent_outlasts_deletion(bool has_second_recovery);
+};
+
+// No node that answers the recovery has heard of the clone's new nodes.
+void UnreportedCloneOfTenNodes::check_parent_outlasts_deletion(bool has_second_recovery) {
+  const std::vector<SimulatedNode*> root_voters = get_voters(get_root_id());
+  const auto is_root_voter = [&](auto* node) { return std::ranges::count(root_voters, node) != 0; };
+  parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
+  ASSERT_TRUE(clone_parent_until(
+      [&] { return std::ranges::all_of(get_voters(clone_id), is_root_voter); }, 10'000));
+  cluster.advance_time(2s);
+
+  std::vector<SimulatedNode*> other_nodes;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!is_root_voter(&node)) {
+      other_nodes.push_back(&node);
+    }
+  }
+  std::ranges::for_each(other_nodes, &SimulatedNode::stop_daemon);
+  const std::vector new_nodes{&cluster.add_node(), &cluster.add_node(), &cluster.add_node()};
+  cluster.advance_time(5s);
+  for (const SimulatedNode* node : root_voters) {
+    ASSERT_OK(call_root(&RootClient::drain_node, node->get_name(), true));
+  }
+  ASSERT_TRUE(cluster.poll_until(
+      [&] { return std::ranges::is_permutation(get_voters(clone_id), new_nodes); }, 60s));
+
+  std::ranges::for_each(new_nodes, &SimulatedNode::stop_daemon);
+  std::ranges::for_each(root_voters, &SimulatedNode::replace_anchor);
+  std::ranges::for_each(other_nodes, &SimulatedNode::start_daemon);
+  root_epoch = call_root(&RootClient::recover_root).value();
+  cluster.advance_time(5s);
+  if (has_second_recovery) {  // Most grantors answer that one.
+    std::vector<SimulatedNode*> lost_voters = get_voters(get_root_id());
+    const auto has_parent = [&](auto* node) { return node->get_status(parent_id).has_value(); };
+    std::ranges::stable_sort(lost_voters, {}, has_parent);
+    lost_voters.resize(3);
+    ASSERT_LE(std::ranges::count_if(lost_voters, has_parent), 1);
+    std::ranges::for_each(lost_voters, &SimulatedNode::replace_anchor);
+    root_epoch = call_root(&RootClient::recover_root).value();
+    cluster.advance_time(5s);
+  }
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, parent_id));
+  cluster.advance_time(2s);
+  std::ranges::for_each(new_nodes, &SimulatedNode::start_daemon);
+  cluster.advance_time(30s);
+
+  EXPECT_EQ(get_volume("clone").state(), control::VOLUME_HEALTHY) << get_volume("clone").reason();
+}
+
+TEST_F(UnreportedCloneOfTenNodes, KeepsItsParentAfterAPartitionedRootHasMovedIt) {
+  check_parent_outlasts_deletion(/*has_second_recovery=*/false);
+}
+
+TEST_F(UnreportedCloneOfTenNodes, KeepsItsParentAfterASecondRecovery) {
+  check_parent_outlasts_deletion(/*has_second_recovery=*/true);
+}
+
+TEST_F(UnreportedCloneOfTenNodes, DelaysNoDeletionAfterTheRemovalOfUnknownNodes) {
+  parent_id = place_apart([&] { return create_parent("parent", "inherits"); });
+  std::ranges::for_each(get_voters(get_root_id()), &SimulatedNode::replace_anchor);
+  root_epoch = call_root(&RootClient::recover_root).value();
+  ASSERT_OK(call_root(&RootClient::delete_volume_by_id, parent_id));
+  const auto is_freed = [&] {
+    return std::ranges::none_of(cluster.get_nodes(), [&](const SimulatedNode& node) {
+      return node.get_status(parent_id).has_value();
+    });
+  };
+  ASSERT_FALSE(cluster.poll_until(is_freed, 30s));
+
+  ASSERT_OK(call_root(&RootClient::remove_unknown_nodes));
+
+  EXPECT_TRUE(cluster.poll_until(is_freed, 5s));
 }
 
 }  // namespace

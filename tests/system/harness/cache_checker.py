@@ -6,6 +6,7 @@ import fnmatch
 import json
 import mmap
 import math
+import re
 import signal
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -13,11 +14,15 @@ from typing import Any
 
 from harness.cache_job import IO_ERROR_EXIT_CODE
 from harness.programs import EXIT_CODES
+from harness.result_file import omit_stall_warnings
 
 CacheRecord = dict[str, Any]
 
 FAILOVER_NANOSECONDS = 10_000_000_000
 MAX_DESCRIPTIONS_PER_RULE = 5
+DELETION_WARNING_PATTERN = re.compile(
+    r"warning: [^\n]*: not_found: cache key=(\S+) was deleted after this job had started\n"
+)
 OUTAGE_EXIT_CODES = {
     IO_ERROR_EXIT_CODE,
     128 + signal.SIGBUS,
@@ -63,6 +68,10 @@ def load_events(path: Path) -> list[Event]:
     return [Event(kind, int(start), int(end), pattern) for kind, start, end, pattern in rows]
 
 
+def has_local_directory(job: CacheRecord) -> bool:
+    return f"key={job['keys'][0]} is an empty local directory" in job.get("stderr", "")
+
+
 def find_unlinearizable_operation(operations: Sequence[KeyOperation]) -> KeyOperation | None:
     """Follow every state of the register: its version, and the open operations that have applied.
 
@@ -106,6 +115,7 @@ class CacheChecker:
         self.violation_counts: collections.Counter[str] = collections.Counter()
         self.violations: list[str] = []
         self._records = records
+        self._deletions = [record for name, record in records.items() if name.startswith("delete.")]
         self._has_unlisted_faults = has_unlisted_faults
         self._events_by_pattern: dict[str, list[Event]] = collections.defaultdict(list)
         for event in events:
@@ -122,9 +132,8 @@ class CacheChecker:
             self._check_outcome(job)
         for job in jobs:
             self._add_publication(job)
-        for name, record in self._records.items():
-            if name.startswith("delete."):
-                self._add_deletion(record)
+        for deletion in self._deletions:
+            self._add_deletion(deletion)
         for key, operations in self._operations.items():
             if operation := find_unlinearizable_operation(operations):
                 self._add_violation("stale_version", self._records[operation.name],
@@ -150,6 +159,8 @@ class CacheChecker:
     def _find_reason_not_to_publish(self, job: CacheRecord) -> str | None:
         if not job["saves"]:
             return "no_save"
+        if has_local_directory(job):
+            return "local_directory"
         if job.get("command_code") != 0:
             return "failed" if "command_code" in job else "incomplete"
         if "digest" not in job:
@@ -165,6 +176,29 @@ class CacheChecker:
 
     def _get_cache_result(self, job: CacheRecord) -> CacheRecord | None:
         return next(iter((job.get("result") or {}).get("caches", [])), None)
+
+    def _list_deletions(self, job: CacheRecord) -> list[CacheRecord]:
+        """Return the deletions of the job's first key and of the key that it restored."""
+        keys = {job["keys"][0], (self._get_cache_result(job) or {}).get("restored_key")}
+        return [deletion for deletion in self._deletions if deletion["keys"][0] in keys]
+
+    def _is_refused_for_deletion(self, job: CacheRecord) -> bool:
+        """Return whether the job's only message names a key whose deletion overlaps the job."""
+        match = DELETION_WARNING_PATTERN.fullmatch(omit_stall_warnings(job["stderr"]))
+        return match is not None and any(
+            deletion["keys"][0] == match[1]
+            and deletion["invoke_time"] <= job["completion_time"]
+            and deletion.get("completion_time", math.inf) >= job["invoke_time"]
+            for deletion in self._list_deletions(job)
+        )
+
+    def _has_deletion_during_command(self, job: CacheRecord) -> bool:
+        return any(
+            deletion.get("exit_code") == 0
+            and deletion["invoke_time"] >= job["command_start_time"]
+            and deletion.get("completion_time", math.inf) <= job["command_end_time"]
+            for deletion in self._list_deletions(job)
+        )
 
     def _check_restored_version(self, job: CacheRecord) -> None:
         if "mismatch" in job:
@@ -184,6 +218,11 @@ class CacheChecker:
         if restored_key not in (None, *job["keys"]) or restored_key != result["restored_key"]:
             return self._add_violation("wrong_key", job, f"the version is of key={restored_key}")
         self.counts["cache.restored" if version else "cache.started_empty"] += 1
+        if has_local_directory(job):
+            # The job has read no key. _check_outcome() requires a fault for its warning.
+            if version is not None:
+                self._add_violation("wrong_result", job, "a local directory has a version")
+            return
         interval = job["invoke_time"], job["command_start_time"]
         for key in job["keys"]:
             if key == restored_key:
@@ -203,14 +242,18 @@ class CacheChecker:
         reason = self._find_reason_not_to_publish(job)
         is_published = bool(result and result["published"])
         self.counts[f"cache.job.{'published' if is_published else reason or 'not_saved'}"] += 1
-        has_warning = "warning:" in job["stderr"]
+        has_warning = "warning:" in omit_stall_warnings(job["stderr"])
         if is_published and (reason or exit_code != 0):
             self._add_violation("wrong_result", job, f"the job published, but has {reason=}")
         elif exit_code == 0 and (job.get("command_code") != 0 or reason == "lapsed"):
             self._add_violation("wrong_result", job, f"exit_code=0, but the job has {reason=}")
         elif exit_code == 0 and not (is_published or reason or has_warning):
             self._add_violation("wrong_result", job, "the job neither published nor warned")
-        if exit_code != job.get("command_code") or has_warning:
+        elif is_published and self._has_deletion_during_command(job):
+            self._add_violation("wrong_result", job, "the job published after its key's deletion")
+        if exit_code == 0 and not is_published and self._is_refused_for_deletion(job):
+            self.counts["cache.job.refused_for_deletion"] += 1
+        elif exit_code != job.get("command_code") or has_warning:
             self.counts[f"cache.error.{'warning' if exit_code == 0 else exit_code}"] += 1
             expected_codes = {job.get("command_code"), *OUTAGE_EXIT_CODES}
             if "loss" in kinds or self._has_unlisted_faults:

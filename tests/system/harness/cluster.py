@@ -22,7 +22,8 @@ from harness.waiting import wait_until
 
 JsonObject = dict[str, Any]
 
-CRASH_PATTERN = r"ended on signal (4|6|7|8|11) |SUMMARY: \w+Sanitizer: .*|: runtime error: .*"
+CRASH_PATTERN = (r"ended on signal (4|6|7|8|11) |SUMMARY: \w+Sanitizer: .*|: runtime error: .*"
+                 r"|terminate called .*\n.*")
 
 
 class Cluster:
@@ -125,8 +126,9 @@ class Cluster:
         log_path = self.make_path(f"{program.name}.log")
         command = [str(argument) for argument in (*self.command_prefix, program, *arguments)]
         with log_path.open("ab") as log_file:
-            options = {"stdin": subprocess.DEVNULL, "stdout": log_file, **options}
-            process = psutil.Popen(command, stderr=log_file, env=self.environment, **options)
+            options = {"stdin": subprocess.DEVNULL, "stdout": log_file, "stderr": log_file,
+                       **options}
+            process = psutil.Popen(command, env=self.environment, **options)
         self._background_processes.append(process)
         return process, log_path
 

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import json
 import random
 import shutil
 import time
@@ -61,8 +62,11 @@ class FaultInjector:
         fault()
         time.sleep(random.uniform(0.1, 2))
 
+    def _choose_nodes(self, count: int) -> list[str]:
+        return random.sample(self._node_names, count)
+
     def _draw_nodes(self, count: int) -> list[str]:
-        node_names = random.sample(self._node_names, count)
+        node_names = self._choose_nodes(count)
         with (self._history.directory / "faults.txt").open("a") as file:
             print(f"  {time.strftime('%T')} {node_names}", file=file)
         return node_names
@@ -151,3 +155,19 @@ class FaultInjector:
             fault = self._cluster.drop_packets(self._cluster.get_links())
         with self._history.record_event("outage"), fault, self._history.record_event("no_quorum"):
             time.sleep(random.choice([3, 6, 8.5, LONG_FAULT_SECONDS]))
+
+
+class RootFaultInjector(FaultInjector):
+    """Half of its faults hit the root leader. Each daemon is also the gateway of its host."""
+
+    def _choose_nodes(self, count: int) -> list[str]:
+        node_names = super()._choose_nodes(count)
+        if count == 0 or random.random() < 0.5:
+            return node_names
+        leader_name = self._find_root_leader() or node_names[0]
+        return [leader_name, *(name for name in node_names if name != leader_name)][:count]
+
+    def _find_root_leader(self) -> str | None:
+        result = self._cluster.run("node", "list", "--json", check=False)
+        nodes = json.loads(result.stdout) if result.returncode == 0 else []
+        return next((node["name"] for node in nodes if node["root_leader"]), None)

@@ -1,13 +1,13 @@
-"""Marks the tests of the open bugs that docs/known-issues.md lists."""
+"""Marks the tests of the open bugs that docs/known-issues.md lists, with the name of each test."""
 
 import pytest
 
 from harness.programs import BUILD_DIRECTORY, run_command
 
 
-def mark_known_issue(reason: str) -> pytest.MarkDecorator:
-    """Expect a failure. Many of these bugs depend on a race, so a pass is no error."""
-    return pytest.mark.xfail(reason=reason, strict=False)
+def mark_known_issue(reason: str, is_affected: bool = True) -> pytest.MarkDecorator:
+    """Expect a failure if `is_affected`. Many of these bugs are races, so a pass is no error."""
+    return pytest.mark.xfail(is_affected, reason=reason, strict=False)
 
 
 def run_disabled_test(program_name: str, test_name: str) -> None:

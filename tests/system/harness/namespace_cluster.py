@@ -5,6 +5,7 @@ namespace of the bridge, which no partition cuts off.
 """
 
 import contextlib
+import itertools
 import secrets
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ from harness.waiting import wait_until
 
 PORT = 7400
 BRIDGE_ADDRESS = "10.20.0.254"
+FIRST_CLIENT_NUMBER = 200
 
 
 def get_ip_address(node_name: str) -> str:
@@ -31,6 +33,17 @@ def run_ip_commands(holder: psutil.Process, *commands: str) -> None:
     run_command(*get_entry_prefix(holder), "ip", "-batch", "-", input="\n".join(commands).encode())
 
 
+@contextlib.contextmanager
+def isolate_client_host(host: Cluster, hook: str) -> Iterator[None]:
+    """Drop all packets of a host without a node at the netfilter `hook`, "input" or "output"."""
+    chain = f"chain cut {{ type filter hook {hook} priority 0; policy drop; }};"
+    run_command(*host.command_prefix, "nft", f"table ip isolation {{ {chain} }}")
+    try:
+        yield
+    finally:
+        run_command(*host.command_prefix, "nft", "delete table ip isolation")
+
+
 class NamespaceCluster(Cluster):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
@@ -38,6 +51,7 @@ class NamespaceCluster(Cluster):
         self._secret_path = directory / "secret"
         self._seeds: list[str] = []
         self._segment_size = ""
+        self._client_numbers = itertools.count(FIRST_CLIENT_NUMBER)
         self._anchor_options: tuple[object, ...] = ()
 
     def start(self, node_count: int, segment_size: str, *options: object) -> None:
@@ -118,33 +132,44 @@ class NamespaceCluster(Cluster):
         return holder
 
     def create_network(self, node_names: list[str]) -> None:
-        bridge = self._create_namespace()
+        self._bridge = self._create_namespace()
         run_ip_commands(
-            bridge,
+            self._bridge,
             "link add switch type bridge",
             f"address add {BRIDGE_ADDRESS}/24 dev switch",
             "link set switch up",
             "link set lo up",
         )
         for name in node_names:
-            holder = self._create_namespace()
-            run_ip_commands(
-                bridge,
-                f"link add {name} type veth peer name uplink netns {holder.pid}",
-                f"link set {name} master switch up",
-            )
-            run_ip_commands(
-                holder,
-                f"address add {get_ip_address(name)}/24 dev uplink",
-                "link set uplink up",
-                "link set lo up",
-            )
-            config_path = self.directory / f"{name}-client.toml"
-            config_path.write_text(f'{self._format_config()}local_node = "{name}"\n')
-            self.hosts[name] = self.use_config(config_path)
-            self.hosts[name].command_prefix = get_entry_prefix(holder)
+            self.hosts[name] = self._connect_host(name, get_ip_address(name))
+            with self.hosts[name].config_path.open("a") as file:
+                file.write(f'local_node = "{name}"\n')
         self.config_path.write_text(self._format_config())
-        self.command_prefix = get_entry_prefix(bridge)
+        self.command_prefix = get_entry_prefix(self._bridge)
+
+    def add_client_host(self) -> Cluster:
+        """Return a view whose commands run on a new host without a node."""
+        number = next(self._client_numbers)
+        return self._connect_host(f"client-{number}", f"10.20.0.{number}")
+
+    def _connect_host(self, name: str, ip_address: str) -> Cluster:
+        holder = self._create_namespace()
+        run_ip_commands(
+            self._bridge,
+            f"link add {name} type veth peer name uplink netns {holder.pid}",
+            f"link set {name} master switch up",
+        )
+        run_ip_commands(
+            holder,
+            f"address add {ip_address}/24 dev uplink",
+            "link set uplink up",
+            "link set lo up",
+        )
+        config_path = self.directory / f"{name}-client.toml"
+        config_path.write_text(self._format_config())
+        host = self.use_config(config_path)
+        host.command_prefix = get_entry_prefix(holder)
+        return host
 
     def _format_config(self) -> str:
         return f'seeds = {self._seeds}\nsecret_file = "{self._secret_path}"\n'

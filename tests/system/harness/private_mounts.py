@@ -21,7 +21,8 @@ def mount_privately(cluster: Cluster, uid: int, *options: str) -> Iterator[Front
     for name in ("mount", "moved", "container"):
         (home / name).mkdir(parents=True)
     shutil.copy(RAMVOL, home)
-    shutil.copy(cluster.use_token("files", *options).config_path, home / "job.toml")
+    token_options = [option for option in options if option == "--read-only"]
+    shutil.copy(cluster.use_token("files", *token_options).config_path, home / "job.toml")
     run_command("chown", "-R", uid, home)
     process, log_path = cluster.spawn(
         *PROVIDE_FUSE, "setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups",

@@ -31,6 +31,15 @@ def is_alive_and_not_auxiliary(process: psutil.Process) -> bool:
         return False
 
 
+def read_thread_files(process: psutil.Process, name: str) -> list[str]:
+    """Return /proc/PID/task/*/`name`, without the threads that exit meanwhile."""
+    contents = []
+    for path in glob.glob(f"/proc/{process.pid}/task/*/{name}"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            contents.append(Path(path).read_text())
+    return contents
+
+
 def list_children(process: psutil.Process) -> list[psutil.Process]:
     """Unlike psutil, this does not scan every process, which takes seconds from many threads."""
     children = []

@@ -110,6 +110,21 @@ TEST(TarSource, RefusesAZeroedHeaderOfAMemberWithoutData) {
   }
 }
 
+TEST(TarSource, RefusesAnExportWhoseEndIsZeroedFromAnyHeaderOn) {
+  MemoryVolume volume(kVolumeBytes);
+  ASSERT_TRUE(import_stream(volume, make_member('0', "empty") + make_member('5', "directory") +
+                                        make_member('0', "last") + get_end_marker()));
+  std::string stream;
+  ASSERT_TRUE(export_stream(volume, stream));
+  const std::size_t end_offset = stream.size() - get_end_marker().size();
+  for (std::size_t offset = 3 * kTarBlockBytes; offset < end_offset; offset += kTarBlockBytes) {
+    MemoryVolume copy(kVolumeBytes);
+    EXPECT_FALSE(
+        import_stream(copy, stream.substr(0, offset) + std::string(stream.size() - offset, 0)))
+        << "offset=" << offset;
+  }
+}
+
 TEST(TarSource, PrefersTheExactAttributeNamesOfBsdtar) {
   MemoryVolume volume(kVolumeBytes);
   ASSERT_TRUE(import_stream(volume, make_pax_header({{"LIBARCHIVE.xattr.user.a%20%25", "dg"},

@@ -69,6 +69,7 @@ class FakeReplicaHost : public ReplicaHost {
   void update_label(VolumeId, std::string_view) override {}
   GroupTime get_group_time(VolumeId) const override { return {}; }
   std::vector<VolumeId> list_volumes() const override { return {}; }
+  std::vector<VolumeId> list_active_volumes(Duration) const override { return {}; }
   std::optional<ReplicaStatus> get_status(VolumeId) const override { return {}; }
   std::optional<ReplicaUsage> get_usage(VolumeId) const override { return {}; }
   void reconfigure(VolumeId, std::uint64_t, std::span<const Member>) override {}

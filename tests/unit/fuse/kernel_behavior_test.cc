@@ -17,6 +17,7 @@ TEST(KernelBehavior, GuardsAppendsOnEveryKernelThatWasNotShownToBeSafe) {
 TEST(KernelBehavior, ReliesOnNoFeatureOfAnUnparsedVersion) {
   EXPECT_TRUE(may_queue_write_backs({}));
   EXPECT_FALSE(retrieves_only_current_pages({}));
+  EXPECT_TRUE(may_cache_evicted_attributes({}));
   EXPECT_FALSE(sends_syncfs({}));
 }
 

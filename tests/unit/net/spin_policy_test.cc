@@ -73,6 +73,23 @@ TEST(SpinPolicy, PollsBrieflyWhileMoreConnectionsThanOneGroupHasMoveBulkData) {
   }
 }
 
+TEST(SpinPolicy, PollsBrieflyForBulkDataOnlySoonAfterAnIdlePeriod) {
+  SpinPolicy policy(kMaxSpin);
+  const auto record_short_waits = [&](int wait_count, std::uint64_t bulk_connection_mask) {
+    for (int round = 0; round < wait_count; ++round) {
+      policy.record_bulk_connections(bulk_connection_mask);
+      policy.record_wait(10us);
+    }
+    return policy.get_spin_duration(kNow);
+  };
+  ASSERT_EQ(record_short_waits(64, 1), kMaxSpin);
+
+  policy.record_wait(1ms);
+  EXPECT_EQ(record_short_waits(8, 0), kMaxSpin);
+  EXPECT_EQ(record_short_waits(8, 1), 25us);
+  EXPECT_EQ(record_short_waits(32, 1), kMaxSpin);
+}
+
 TEST(SpinPolicy, PollsForTheRestOfAFrameUnderBulkLoadUnlessThatIsSlow) {
   SpinPolicy policy(kMaxSpin);
   for (const Duration packet_interval : {Duration(60us), Duration(1ms)}) {

@@ -3,6 +3,7 @@
 
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
+#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
 #include <random>
@@ -34,8 +35,8 @@ class TlsRecordsTest : public ::testing::Test {
       auto& secrets = *static_cast<TlsRecordLayer::Secrets*>(SSL_get_app_data(session));
       const std::string_view text(line);
       if (text.substr(6).starts_with("_TRAFFIC_SECRET_0")) {
-        (text.starts_with("CLIENT") ? secrets.outgoing : secrets.incoming) =
-            load_record<Key>(to_bytes(absl::HexStringToBytes(line + text.rfind(' ') + 1)));
+        Key& secret = text.starts_with("CLIENT") ? secrets.outgoing : secrets.incoming;
+        secret = load_record<Key>(to_bytes(absl::HexStringToBytes(line + text.rfind(' ') + 1)));
       }
     });
     const Session client(SSL_new(context), SSL_free);
@@ -52,7 +53,7 @@ class TlsRecordsTest : public ::testing::Test {
     SSL_accept(server_.get());
     EXPECT_EQ(SSL_connect(client.get()), 1);
     EXPECT_EQ(SSL_accept(server_.get()), 1);
-    records_ = std::make_unique<TlsRecordLayer>(secrets_, output_);
+    records_ = std::make_unique<TlsRecordLayer>(secrets_);
   }
 
   std::size_t draw_size(std::size_t max_size) {
@@ -72,7 +73,7 @@ class TlsRecordsTest : public ::testing::Test {
       size = draw_size(text.size());
       parts.push_back(to_iovec(to_bytes(text.substr(0, size))));
     }
-    records_->encrypt_parts(parts, SIZE_MAX);
+    records_->encrypt_parts(parts, SIZE_MAX, output_);
   }
 
   std::string read_at_server() {
@@ -99,6 +100,26 @@ class TlsRecordsTest : public ::testing::Test {
     std::string wire_bytes(BIO_ctrl_pending(to_client_), '\0');
     BIO_read(to_client_, wire_bytes.data(), static_cast<int>(wire_bytes.size()));
     return wire_bytes;
+  }
+
+  // Returns the server's first record. OpenSSL would send no invalid KeyUpdate.
+  std::string encrypt_key_update(char request_update) const {
+    const auto expand_label = [&](std::string_view label, char size) {
+      const std::string message = std::string{0, size, static_cast<char>(label.size())} +
+                                  std::string(label) + std::string{0, 1};
+      Key digest;
+      HMAC(EVP_sha256(), secrets_.incoming.data(), sizeof(Key),
+           reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+           reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+      return digest;
+    };
+    const std::string header{23, 3, 3, 0, 6 + AesGcm::kTagBytes};
+    const std::string content{24, 0, 0, 1, request_update, 22};
+    std::vector<std::byte> ciphertext(content.size() + AesGcm::kTagBytes);
+    create_aes_gcm(load_record<AesGcm::CipherKey>(expand_label("tls13 key", 16)))
+        ->encrypt_parts(load_record<AesGcm::Nonce>(expand_label("tls13 iv", 12)), to_bytes(header),
+                        std::array{to_bytes(content)}, ciphertext.data());
+    return header + std::string(to_string_view(ciphertext));
   }
 
   // The input arrives in pieces of random sizes, and so does the space for the output.
@@ -162,7 +183,7 @@ TEST_F(TlsRecordsTest, DeliversNothingOfARecordWithAnyChangedBit) {
     changed[bit / 8] = static_cast<char>(changed[bit / 8] ^ 1 << bit % 8);
     Bytes input = to_bytes(changed);
     std::array<std::byte, 100> space{};
-    EXPECT_FALSE(TlsRecordLayer(secrets_, output_).decrypt_input(input, space)) << "bit=" << bit;
+    EXPECT_FALSE(TlsRecordLayer(secrets_).decrypt_input(input, space)) << "bit=" << bit;
   }
 }
 
@@ -188,23 +209,65 @@ TEST_F(TlsRecordsTest, FailsAtAnAlert) {
               ::testing::HasSubstr("content_type=21"));
 }
 
-// On a CPU with vector AES, the tests above do not reach OpenSSL's implementation.
-TEST(AesGcm, BothImplementationsAgree) {
+TEST_F(TlsRecordsTest, RefusesAKeyUpdateWithAnUnknownRequest) {
+  ASSERT_TRUE(decrypt_text(encrypt_key_update(1)));
+  records_ = std::make_unique<TlsRecordLayer>(secrets_);
+
+  const Result<std::string> result = decrypt_text(encrypt_key_update(2));
+
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, ::testing::HasSubstr("request_update=2"));
+}
+
+TEST_F(TlsRecordsTest, LimitsOnlyTheKeyUpdatesThatFollowFewRecords) {
+  const auto update_key = [&] {
+    SSL_key_update(server_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    return decrypt_text(write_at_server("x"));
+  };
+  for (int index = 0; index < TlsRecordLayer::kMaxEarlyKeyUpdateCount; ++index) {
+    ASSERT_TRUE(update_key());
+  }
+  for (std::size_t index = 0; index < TlsRecordLayer::kMinRecordsPerKey; ++index) {
+    ASSERT_TRUE(decrypt_text(write_at_server("x")));
+  }
+
+  EXPECT_TRUE(update_key());
+  EXPECT_FALSE(update_key());
+}
+
+TEST_F(TlsRecordsTest, LeavesNoTrafficSecretInItsMemory) {
+  alignas(TlsRecordLayer) std::array<std::byte, sizeof(TlsRecordLayer)> storage{};
+  const auto has_secret = [&](const Key& secret) {
+    return memmem(storage.data(), storage.size(), secret.data(), secret.size()) != nullptr;
+  };
+  auto* records = std::construct_at(reinterpret_cast<TlsRecordLayer*>(storage.data()), secrets_);
+  ASSERT_TRUE(has_secret(secrets_.incoming) && has_secret(secrets_.outgoing));
+
+  std::destroy_at(records);
+  asm volatile("" : "+m"(storage));  // The compiler takes the bytes for undefined after that.
+
+  EXPECT_FALSE(has_secret(secrets_.incoming) || has_secret(secrets_.outgoing));
+}
+
+// The tests above reach only this machine's fastest library.
+TEST(AesGcm, AllLibrariesAgree) {
   const AesGcm::CipherKey key{std::byte{1}};
   const AesGcm::Nonce nonce{std::byte{2}};
   const Bytes header = to_bytes("header");
-  const std::array ciphers{create_aes_gcm(key), create_openssl_aes_gcm(key)};
-  for (std::size_t size = 1; size < 2000; size += 7) {
-    const std::string text(size, 't');
-    const std::array parts{to_bytes(text).first(size / 3), to_bytes(text).subspan(size / 3)};
-    for (std::size_t index = 0; index < ciphers.size(); ++index) {
-      AesGcm& other_cipher = *ciphers[1 - index];
-      std::vector<std::byte> message(size + AesGcm::kTagBytes);
-      ciphers[index]->encrypt_parts(nonce, header, parts, message.data());
-      std::vector<std::byte> output(size);
-      ASSERT_FALSE(other_cipher.decrypt_bytes(nonce, to_bytes("other"), message, output.data()));
-      ASSERT_TRUE(other_cipher.decrypt_bytes(nonce, header, message, message.data()));
-      ASSERT_EQ(to_string_view(message).substr(0, size), text);
+  for (const AesGcmLibrary encrypting_library : list_aes_gcm_libraries()) {
+    for (const AesGcmLibrary decrypting_library : list_aes_gcm_libraries()) {
+      const auto sender = create_aes_gcm(key, encrypting_library);
+      const auto receiver = create_aes_gcm(key, decrypting_library);
+      for (std::size_t size = 1; size < 2000; size += 7) {
+        const std::string text(size, 't');
+        const std::array parts{to_bytes(text).first(size / 3), to_bytes(text).subspan(size / 3)};
+        std::vector<std::byte> message(size + AesGcm::kTagBytes);
+        sender->encrypt_parts(nonce, header, parts, message.data());
+        std::vector<std::byte> output(size);
+        ASSERT_FALSE(receiver->decrypt_bytes(nonce, to_bytes("other"), message, output.data()));
+        ASSERT_TRUE(receiver->decrypt_bytes(nonce, header, message, message.data()));
+        ASSERT_EQ(to_string_view(message).substr(0, size), text);
+      }
     }
   }
 }

@@ -1,0 +1,17 @@
+# A write that met a short fault and then an outage took 10.5 s
+
+**Open.** `test_history_under_faults_violates_no_promise` failed once at `4b7a579a` with one `operation_timeout`, at a load average of about 80. The other 96,112 operations broke no rule.
+The write was on a mount with `--lease-reads`, on a full volume. The times are from its start.
+
+| Time, s | Event |
+|---|---|
+| -2.2 | Two daemons are killed |
+| -0.6 to 0.2 | Another node is isolated, with its clients |
+| About 1.0 | The writer renews its attachment, so it has a majority |
+| 1.7 to 10.8 | No volume has a majority |
+| 10.5 | The attachment lapses, and the write fails with `expired` |
+
+So the write ended 8.8 s after the outage had begun. The mount logged `no_quorum` before the lapse. We infer that the first seconds went to a wait for a reader on the isolated node, or for a new leader, and that a further request of the same call then had a timeout of its own.
+There is no trace of the requests. That is the mechanism of the [known issue](../../docs/known-issues.md#a-call-can-wait-for-two-outages-in-a-row) of two outages, but the checker attributes a call to it only if both faults were outages.
+
+The checker is unchanged, because the promise is broken. The fix would be one deadline for all requests of a system call. It was not attempted, since the source was frozen.
