@@ -4,11 +4,10 @@
 # make test-faults  Runs the system tests that wait for timeouts or need many CPUs.
 # make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
 #              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
-# make test-kubernetes  Runs pods with the CSI driver under a kubelet in QEMU. Needs micromamba.
 # make test-pipelines  Runs the CI recipes with act, cargo and sccache, as root. Needs micromamba.
 # make test-upgrade  Builds the earlier releases from the Git history, and tests them with this one.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
-# make package Builds $(BUILD)/{ramvol,ramvol-csi}_VERSION_ARCH.deb.
+# make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
 # make lint    Runs clang-format, clang-tidy, flake8, mypy and shellcheck.
 # make fuzz    Runs each fuzzer for FUZZ_SECONDS, with Clang, ASan and UBSan.
 # make fleet-sim  Runs the fault scenarios on a simulated fleet of 1,000 nodes, with FLEET_OPTIONS.
@@ -29,7 +28,7 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test test-faults test-kernels test-kubernetes test-pipelines test-upgrade \
+.PHONY: all demo test test-faults test-kernels test-pipelines test-upgrade \
   package bench bench-programs lint fuzz fleet-sim planted-bugs clean
 .NOTPARALLEL:
 
@@ -73,13 +72,6 @@ ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
 	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests) \
 	  tests/system/test_file_syncfs_and_unmount.py
 endif
-
-test-kubernetes: package
-	@scripts/install-packages demo test test-kernels test-kubernetes
-	@test -d $(BUILD)/kubernetes || scripts/download-kubernetes $(BUILD)/kubernetes
-	RAMVOL_KUBERNETES_DIRECTORY="$(abspath $(BUILD))/kubernetes" \
-	  $(PYTHON) tests/kernels/run_in_guests.py --build $(BUILD) $(GUEST_OPTIONS) \
-	  $(guest_pytest) tests/system/test_kubernetes.py
 
 pipeline_tools := $(abspath $(BUILD))/pipeline-tools
 $(pipeline_tools)/bin/act:

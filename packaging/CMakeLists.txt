@@ -1,5 +1,4 @@
-# The Debian packages, for `make package`.
-set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
+# The Debian package, for `make package`.
 set(CPACK_PACKAGING_INSTALL_PREFIX /usr)
 
 install(TARGETS ramvol ramvol-anchor ramvold DESTINATION bin)
@@ -28,27 +27,17 @@ install(FILES ramvol.service ramvol-monitor.service DESTINATION lib/systemd/syst
 install(DIRECTORY DESTINATION /etc/ramvol)
 install(FILES needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME ramvol.conf)
 
-# A package of its own, so that only the nodes of Kubernetes install gRPC.
-install(TARGETS ramvol-csi DESTINATION bin COMPONENT csi)
-install(TARGETS ramvol-csi-mount ramvol-csi-publish DESTINATION lib/ramvol COMPONENT csi)
-install(DIRECTORY kubernetes DESTINATION share/ramvol COMPONENT csi)
-install(FILES ../LICENSE DESTINATION share/doc/ramvol-csi RENAME copyright COMPONENT csi)
-
 set(CPACK_GENERATOR DEB)
-set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The ramvol developers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated RAM volumes for build jobs")
-set(CPACK_DEBIAN_MAIN_PACKAGE_NAME ramvol)
-set(CPACK_DEBIAN_MAIN_DESCRIPTION
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "The node programs, the command line, the client library and the NBD plugin.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_MAIN_PACKAGE_DEPENDS "adduser, fuse3, libexpected-dev, procps")
-set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS nbdkit)
-file(GLOB CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3, libexpected-dev, procps")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS nbdkit)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_CSI_DESCRIPTION "The CSI driver for Kubernetes, and its manifests.")
-set(CPACK_DEBIAN_CSI_PACKAGE_DEPENDS "ramvol (= ${PROJECT_VERSION})")
 include(CPack)

@@ -1,5 +1,7 @@
 # A CSI driver whose mounts outlive it
 
+This feature was removed before its release. The Git history has its code and documentation.
+
 **Problem.** Pods need volumes, caches and outputs, but a FUSE mount dies with its process, and a container runtime kills the whole cgroup of a driver.
 CSI also never says whether a pod has succeeded. The options below were compared by reasoning; only the chosen ones were built.
 

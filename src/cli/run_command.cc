@@ -1,4 +1,7 @@
 // The arguments of `ramvol run`.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -32,12 +35,17 @@ Result<void> parse_mount_arguments(const std::vector<std::string>& texts,
   return {};
 }
 
+// The kernel takes the highest id for "unchanged".
 JobUser parse_user(const std::string& text) {
-  const Result<JobUser> user = parse_job_user(text);
-  if (!user) {
-    throw CLI::ValidationError("--user", user.error().message);
+  const std::vector<std::string> ids = absl::StrSplit(text, ':');
+  JobUser user;
+  if (ids.size() != 2 || !absl::SimpleAtoi(ids[0], &user.uid) ||
+      !absl::SimpleAtoi(ids[1], &user.gid) ||
+      std::max(user.uid, user.gid) == std::numeric_limits<uid_t>::max()) {
+    throw CLI::ValidationError("--user",
+                               fmt::format("{:?} is not UID:GID, with two numbers", text));
   }
-  return *user;
+  return user;
 }
 
 Result<JobOptions> parse_job_options(const CommandContext& context, const RunOptions& options) {

@@ -1,7 +1,5 @@
 #include "job/job_user.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <linux/capability.h>
 #include <sys/fsuid.h>
 #include <sys/prctl.h>
@@ -12,22 +10,9 @@
 #include <array>
 #include <cerrno>
 
-#include "base/error.h"
 #include "base/thread.h"
 
 namespace ramvol {
-
-// The kernel takes the highest id for "unchanged".
-Result<JobUser> parse_job_user(const std::string& text) {
-  const std::vector<std::string> ids = absl::StrSplit(text, ':');
-  JobUser user;
-  if (ids.size() != 2 || !absl::SimpleAtoi(ids[0], &user.uid) ||
-      !absl::SimpleAtoi(ids[1], &user.gid) ||
-      std::max(user.uid, user.gid) == std::numeric_limits<uid_t>::max()) {
-    return make_error(ErrorCode::kInvalidArgument, "{:?} is not UID:GID, with two numbers", text);
-  }
-  return user;
-}
 
 // The ids and capabilities belong to the thread, and end with it. setfsuid() clears the effective
 // capabilities for files, and the dumpable flag of the whole process.

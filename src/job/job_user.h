@@ -3,17 +3,12 @@
 
 #include <sys/types.h>
 
-#include "ramvol/error.h"
-
 namespace ramvol {
 
 struct JobUser {
   uid_t uid = 0;
   gid_t gid = 0;
 };
-
-// Parses UID:GID.
-Result<JobUser> parse_job_user(const std::string& text);
 
 // Like mkdirat(), with the permissions of this process, but `owner` owns the directory from the
 // start. After a separate chown, the owner of the parent could have exchanged it for another.

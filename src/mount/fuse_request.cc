@@ -27,9 +27,6 @@ struct stat FuseRequest::make_stat(const FileStatus& status) const {
   struct stat result{};
   result.st_ino = status.inode_id;
   result.st_mode = status.mode;
-  if (is_private_root(status) && get_backend().options.shows_public_root) {
-    result.st_mode |= ACCESSPERMS;
-  }
   result.st_nlink = status.link_count;
   result.st_uid = get_shown_uid(status);
   result.st_gid = status.gid;

@@ -23,9 +23,6 @@ struct MountOptions {
   // The user for whom the volume is mounted. See FileSystemOptions, and get_shown_uid().
   uid_t root_uid = geteuid();
   gid_t root_gid = getegid();
-  // A root directory that is stored as private to its owner is shown with the mode 0777. That is
-  // for the mount of a pod, whose users are not known, and whose path only root can reach.
-  bool shows_public_root = false;
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
   bool may_publish = false;               // For these three, see FileSystemOptions.
   std::shared_ptr<ChangeLog> change_log;

@@ -48,7 +48,6 @@ def unpack_package(package_directory, output_directory):
     (package_path,) = package_directory.glob("ramvol_*_*.deb")
     dependencies = run_command("dpkg-deb", "--field", package_path, "Depends").stdout
     assert b"libfuse3" in dependencies and b"nbdkit" not in dependencies
-    assert b"grpc" not in dependencies
     run_command("dpkg-deb", "--extract", package_path, output_directory)
     prefix = output_directory / "usr"
     assert sorted(os.listdir(prefix / "bin")) == ["ramvol", "ramvol-anchor", "ramvold"]
@@ -99,19 +98,6 @@ def check_consumers(prefix, cluster, directory):
         assert cluster.read_volume(name, 4) == b"data"
 
 
-def check_csi_package(prefix, package_directory):
-    (package_path,) = package_directory.glob("ramvol-csi_*_*.deb")
-    dependencies = run_command("dpkg-deb", "--field", package_path, "Depends").stdout
-    assert b"libgrpc" in dependencies and b"ramvol (= " in dependencies
-    run_command("dpkg-deb", "--extract", package_path, prefix.parent)
-    assert b"--seeds" in run_command(prefix / "bin/ramvol-csi", "--help").stdout
-    for name in ("ramvol-csi-mount", "ramvol-csi-publish"):
-        assert_error(run_command(prefix / "lib/ramvol" / name, check=False), "invalid_argument")
-    assert sorted(os.listdir(prefix / "share/ramvol/kubernetes")) == [
-        "driver.yaml", "example-build.yaml", "example-test.yaml"
-    ]
-
-
 def check_completion(prefix):
     script = (
         'source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _ramvol_complete_word; '
@@ -138,7 +124,6 @@ def test_unpacked_package(cluster, tmp_path):
     check_consumers(prefix, cluster, tmp_path)
     check_completion(prefix)
     run_command("diff", "-r", REPOSITORY_DIRECTORY / "packaging/ci", prefix / "share/ramvol/ci")
-    check_csi_package(prefix, tmp_path)
 
 
 @pytest.mark.timeout(1800)
