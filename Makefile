@@ -4,7 +4,6 @@
 # make test-faults  Runs the system tests that wait for timeouts or need many CPUs.
 # make test-kernels  Runs the mount's tests, or pytest with PYTEST_OPTIONS, on Debian 12's kernels
 #              in QEMU. GUEST_OPTIONS go to tests/kernels/run_in_guests.py.
-# make test-pipelines  Runs the CI recipes with act, cargo and sccache, as root. Needs micromamba.
 # make test-upgrade  Builds the earlier releases from the Git history, and tests them with this one.
 # make bench   Compares ramvol with its peers, as root. BENCH_OPTIONS go to bench/compare.py.
 # make package Builds $(BUILD)/ramvol_VERSION_ARCH.deb.
@@ -28,8 +27,8 @@ get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
 
-.PHONY: all demo test test-faults test-kernels test-pipelines test-upgrade \
-  package bench bench-programs lint fuzz fleet-sim planted-bugs clean
+.PHONY: all demo test test-faults test-kernels test-upgrade package bench bench-programs lint fuzz \
+  fleet-sim planted-bugs clean
 .NOTPARALLEL:
 
 all:
@@ -72,17 +71,6 @@ ifeq ($(PYTEST_OPTIONS)$(GUEST_OPTIONS),)
 	$(run_in_guests) --kernel latest --cgroup-version 2 $(guest_pytest) $(cgroup_tests) \
 	  tests/system/test_file_syncfs_and_unmount.py
 endif
-
-pipeline_tools := $(abspath $(BUILD))/pipeline-tools
-$(pipeline_tools)/bin/act:
-	micromamba create --quiet --yes --prefix $(pipeline_tools) --override-channels \
-	  --channel conda-forge act=0.2.87 actionlint rust=1.90 sccache=0.11
-
-# The network namespace keeps act from reaching any other host.
-test-pipelines: all $(pipeline_tools)/bin/act
-	@scripts/install-packages demo test
-	PATH="$(pipeline_tools)/bin:$$PATH" RAMVOL_HAS_PIPELINE_TOOLS=1 unshare --net sh -ec \
-	  'ip link set lo up; $(run_pytest) tests/system/test_pipeline_recipes.py'
 
 release_commit_0.1.0 := 049eba2
 release_commit_0.2.0 := 0245c18

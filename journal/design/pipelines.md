@@ -1,5 +1,7 @@
 # Steps, the GitHub Action and the recipes
 
+This feature was removed before its release. The Git history has its code and documentation.
+
 ## The problem
 
 ramvol worked only where one command wrapped the whole job. A first try with real tools met three traps: a cached cargo `target` ran an older commit's binary, two jobs shared one

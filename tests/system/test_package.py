@@ -123,7 +123,6 @@ def test_unpacked_package(cluster, tmp_path):
     check_nbd_export(prefix, cluster)
     check_consumers(prefix, cluster, tmp_path)
     check_completion(prefix)
-    run_command("diff", "-r", REPOSITORY_DIRECTORY / "packaging/ci", prefix / "share/ramvol/ci")
 
 
 @pytest.mark.timeout(1800)
