@@ -1,5 +1,7 @@
 # Backups store pages, not tar streams
 
+This feature was removed before its release. The Git history has its code and documentation.
+
 **Problem.** A planned power-down lost every volume. The plan was to build `cluster backup` on the tar export and import. A restore must fit where the original did, and bring back every byte.
 
 | Option | Result |
@@ -8,7 +10,7 @@
 | A tar stream of each layer's changes | An append to a large file copies all of it, and deletions need whiteouts |
 | The pages of each volume and layer, from the copy pass of `volume salvage` | Chosen. One code path, exact sizes, and no tree in memory. Only ramvol reads it |
 
-[The design](../../docs/design/backups.md) has the steps. A sealed volume reserves only its pages, but had to be created at its full size first, which a full cluster refuses. So a sealed partial copy may now grow.
+The design has the steps. A sealed volume reserves only its pages, but had to be created at its full size first, which a full cluster refuses. So a sealed partial copy may now grow.
 
 Tokens are left out. With the token key in the backup, a token that was revoked after the backup would work again.
 

@@ -3,7 +3,6 @@ find_package(nlohmann_json REQUIRED)
 
 ramvol_add_library(cli
   ramvol_anchor
-  ramvol_backup
   ramvol_base
   ramvol_api
   ramvol_block

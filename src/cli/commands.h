@@ -6,7 +6,6 @@ namespace ramvol {
 class CommandLine;
 
 void add_access_commands(CommandLine& command_line);
-void add_backup_commands(CommandLine& command_line);
 void add_block_commands(CommandLine& command_line);
 void add_clone_commands(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);

@@ -8,7 +8,6 @@ int main(int argument_count, char** arguments) {
   command_line.add_group("volume", "Create, inspect and delete volumes");
   ramvol::add_local_cluster_commands(command_line);
   ramvol::add_cluster_commands(command_line);
-  ramvol::add_backup_commands(command_line);
   ramvol::add_node_commands(command_line);
   ramvol::add_volume_commands(command_line);
   ramvol::add_clone_commands(command_line);

@@ -164,11 +164,6 @@ control::CachePage Summarizer::list_caches_after(const Claims& claims,
         summarize_volume(*state_.find_volume(VolumeId{entry.record.volume_id()}));
     cache.set_idle_ns(caches.get_idle_time(entry.record).count());
     cache.set_ttl_ns(entry.record.ttl_ns());
-    if (is_authorized(claims, Action::kChangeCluster, {})) {
-      cache.set_publication_id(entry.record.publication_id());
-      cache.mutable_publisher()->set_is_unrestricted(entry.record.has_unrestricted_publisher());
-      *cache.mutable_publisher()->mutable_patterns() = entry.record.publisher_patterns();
-    }
     return cache.ByteSizeLong();
   }));
   return page;

@@ -22,7 +22,6 @@ function(ramvol_add_fuzzer name)
 endfunction()
 
 ramvol_add_fuzzer(protocol ramvol_api)
-ramvol_add_fuzzer(backup ramvol_backup)
 ramvol_add_fuzzer(credential ramvol_api ramvol_node_agent)
 ramvol_add_fuzzer(data_plane ramvol_sim)
 ramvol_add_fuzzer(index ramvol_fs GTest::gtest)

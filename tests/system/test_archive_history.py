@@ -1,4 +1,4 @@
-"""Imports, exports, evictions and backups under random faults, and the rules that check them."""
+"""Imports, exports and evictions under random faults, and the rules that check them."""
 
 import contextlib
 import functools
@@ -12,10 +12,8 @@ from harness.archive_workload import (
 )
 from harness.fault_injector import RootFaultInjector
 from harness.history import History
-from harness.programs import EXIT_CODES
 from harness.waiting import repeat_in_background
 
-RESTORED_BACKUP_COUNT = 3
 MAX_INITIAL_IMPORT_COUNT = 200
 
 pytestmark = [pytest.mark.long_fault, pytest.mark.timeout(0)]  # The duration is an option.
@@ -49,7 +47,6 @@ def test_archive_history_violates_no_promise(start_cluster, is_full_size, reques
         *((functools.partial(workload.record_import, tenant), 0.2) for tenant in QUOTAS),
         (lambda: workload.record_export(random.choice(workload.imports[-30:])), 0.3),
         (workload.check_quotas, 1),
-        (workload.record_backup, request.config.getoption("--history-seconds") / 12),
     ]
     with contextlib.ExitStack() as exit_stack:
         for action, interval in actions:
@@ -59,12 +56,3 @@ def test_archive_history_violates_no_promise(start_cluster, is_full_size, reques
     workload.check_quotas()
     assert workload.counts["evictions.small"] > initial_eviction_count
     assert workload.counts["evictions.large"] == 0
-
-    for directory, period in random.sample(workload.backups[1:], RESTORED_BACKUP_COUNT):
-        restored = start_cluster(3, "2GiB")
-        restored.run("cluster", "restore", directory)
-        exit_codes = [check_export(restored.use_tenant(item.tenant), item, period)
-                      for item in workload.imports if item.deletion_time > period[0]]
-        print(f"restored {exit_codes.count(0)} volumes and keys from {directory.name}")
-        assert set(exit_codes) <= {0, EXIT_CODES["not_found"]} and 0 in exit_codes
-        restored.stop()

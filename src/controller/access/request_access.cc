@@ -128,9 +128,6 @@ class RequestAuthorizer {
   }
 
   Result<void> authorize_publication(const control::PublishCacheRequest& request) const {
-    if (request.has_restored_publisher()) {
-      RAMVOL_RETURN_IF_ERROR(authorize(claims_, Action::kChangeCluster));
-    }
     RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.key()));
     return authorize_id(Action::kWrite, VolumeId{request.volume_id()});
   }

@@ -133,9 +133,7 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
                                 ? std::min(get_lifetime_start(*previous_record), own_start)
                                 : own_start);
   record.set_ttl_ns(request.ttl_ns());
-  if (request.has_restored_publisher()) {
-    record_publisher(request.restored_publisher(), record);
-  } else if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
+  if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
     control::CachePublisher rights = describe_publisher(publisher, tenant_id);
     restrict_publisher(*volume, request.key(), rights);
     if (const Volume* merged_clone = state.find_volume(VolumeId{request.merged_clone_id()})) {

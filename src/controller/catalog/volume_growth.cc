@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "controller/catalog/tenant_quota.h"
-#include "wire/salvage_marker.h"
 
 namespace ramvol {
 namespace {
@@ -19,8 +18,7 @@ Result<std::vector<Node*>> list_growing_nodes(const Volume& volume,
                       "size_bytes={} is less than the {} of volume={}; a volume only grows",
                       parameters.size_bytes, volume.parameters.size_bytes, name);
   }
-  // `cluster restore` fills a small volume, so that a sealed one never reserves its whole size.
-  if (volume.is_sealed && volume.parameters.ttl != kPartialCopyTtl) {
+  if (volume.is_sealed) {
     return make_error(ErrorCode::kReadOnly,
                       "volume={} is sealed, so it cannot grow; give its clone a larger --size",
                       name);
@@ -54,9 +52,6 @@ Result<bool> prepare_growth(ControllerContext& context, const Volume& volume,
                             const VolumeParameters& parameters, bool may_wait) {
   Result<std::vector<Node*>> nodes = list_growing_nodes(volume, parameters);
   RAMVOL_RETURN_IF_ERROR(nodes);
-  if (volume.is_sealed && parameters.sealed_page_count == 0 && may_wait) {
-    return false;  // The growth needs no space once the reservation has shrunk.
-  }
   const QualifiedName name = get_qualified_name(volume.label);
   const std::uint64_t quota_bytes =
       get_quota_bytes(parameters) - get_quota_bytes(volume.parameters);

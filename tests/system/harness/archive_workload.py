@@ -1,4 +1,4 @@
-"""Imports, exports, evictions and backups in two tenants that use the same names.
+"""Imports, exports and evictions in two tenants that use the same names.
 
 The contents of an archive follow from its tenant and name, so each export is checked at once.
 """
@@ -60,8 +60,8 @@ def read_archive(stream: bytes) -> dict[str, bytes]:
                 if (file := archive.extractfile(member))}
 
 
-def check_export(client: Cluster, item: Import, period: tuple[int, int] | None = None) -> int:
-    """Return the exit code. `period` is that of the backup from which the cluster was restored."""
+def check_export(client: Cluster, item: Import) -> int:
+    """Return the exit code."""
     start_time = read_clock()
     result = client.run(item.noun, "export", item.name, check=False, timeout=TIMEOUT_SECONDS)
     if result.returncode == 0:
@@ -69,7 +69,7 @@ def check_export(client: Cluster, item: Import, period: tuple[int, int] | None =
         is_whole = read_archive(result.stdout) == make_files(item.tenant, item.name)
         assert is_whole, f"wrong_export: {item}"
     elif result.returncode == EXIT_CODES["not_found"]:
-        must_exist = item.must_exist(*(period or (start_time, read_clock())))
+        must_exist = item.must_exist(start_time, read_clock())
         assert not must_exist, f"lost_import: {item}: {result.stderr!r}"
     return result.returncode
 
@@ -78,7 +78,6 @@ class ArchiveWorkload:
     def __init__(self, cluster: NamespaceCluster) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self.imports: list[Import] = []
-        self.backups: list[tuple[Path, tuple[int, int]]] = []
         self._cluster = cluster
         self._clients: dict[str, list[Cluster]] = {}
         self._numbers = {tenant: itertools.count() for tenant in QUOTAS}
@@ -119,14 +118,6 @@ class ArchiveWorkload:
                 if item.deletion_time == math.inf:
                     item.deletion_time = read_clock()
                     random.choice(self._clients[tenant]).run(noun, "delete", item.name, check=False)
-
-    def record_backup(self) -> None:
-        directory, start_time = self._cluster.make_path("backup"), read_clock()
-        host = random.choice(list(self._cluster.hosts.values()))
-        result = host.run("cluster", "backup", directory, check=False, timeout=TIMEOUT_SECONDS)
-        self.counts[f"backup.exit.{result.returncode}"] += 1
-        if result.returncode == 0 and b"warning" not in result.stderr:
-            self.backups.append((directory, (start_time, read_clock())))
 
     def check_quotas(self) -> None:
         result = self._cluster.run("tenant", "list", "--json", check=False)
