@@ -25,7 +25,6 @@ from suite.glusterfs import GlusterFs
 from suite.job_definitions import BASIC_JOBS, FULL_FILE_COUNT, WHOLE_JOBS, remove_clean_up
 from suite.job_runner import Runner
 from suite.job_table import format_job
-from suite.merge_cases import MERGE_CASES
 from suite.metadata_cases import METADATA_CASES
 from suite.network import REPLICA_COUNT, Network
 from suite.ramvol_storage import Ramvol
@@ -36,7 +35,7 @@ from suite.toolchain_jobs import TOOLCHAIN_JOBS, install_toolchains
 
 DEFAULT_CPU_COUNT = 4
 JOBS = BASIC_JOBS | TOOLCHAIN_JOBS
-ALL_CACHE_CASES = CACHE_CASES | MERGE_CASES | METADATA_CASES | ARCHIVE_CASES
+ALL_CACHE_CASES = CACHE_CASES | METADATA_CASES | ARCHIVE_CASES
 JOB_NAMES = (*JOBS, *ALL_CACHE_CASES)
 PEER_NAMES = ("tmpfs", "bindfs", "probe", "seaweedfs", "glusterfs", "cephfs")
 

@@ -1,6 +1,8 @@
 # Merging concurrent jobs, full caches and replaced outputs
 
-**Problem.** Eight ccache shards had 20 hits of 160 in their second round, because the last publisher wins. [The protocol](../../docs/design/cache-merges.md) gives them 160.
+The option `merge` was removed before its release. The Git history has its code and documentation.
+
+**Problem.** Eight ccache shards had 20 hits of 160 in their second round, because the last publisher wins. The protocol gives them 160.
 
 | Decision | Alternative | Why |
 |---|---|---|

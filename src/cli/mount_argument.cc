@@ -82,12 +82,11 @@ Result<MountArgument> parse_volume_argument(const std::string& text) {
 }
 
 Result<MountArgument> parse_cache_argument(const std::string& text) {
-  return parse_mount_argument({"--cache",
-                               "KEY",
-                               {{"no-save", &MountArgument::skips_publication},
-                                {"merge", &MountArgument::merges_changes},
-                                {"required", &MountArgument::is_required}}},
-                              text);
+  return parse_mount_argument(
+      {"--cache",
+       "KEY",
+       {{"no-save", &MountArgument::skips_publication}, {"required", &MountArgument::is_required}}},
+      text);
 }
 
 Result<MountArgument> parse_output_argument(const std::string& text) {

@@ -104,10 +104,6 @@ void add_private_options(CLI::App& command, MountCommandOptions& options) {
       .add_flag("--required", argument.is_required, "Fail if the cluster cannot provide a clone")
       ->needs(cache);
   command
-      .add_flag("--merge", argument.merges_changes,
-                "Add the changed files to the key's current version, if that has changed")
-      ->needs(cache);
-  command
       .add_flag("--replace", argument.replaces_existing, "Replace the volume that has the name now")
       ->needs(output);
   command

@@ -87,7 +87,7 @@ void add_run_command(CommandLine& command_line) {
   command
       .add_option("--cache", options.cache_arguments,
                   "A private clone of the first key that has a version; exit code 0 publishes it. "
-                  "OPTIONS: no-save, merge, required, size=SIZE, ttl=DURATION")
+                  "OPTIONS: no-save, required, size=SIZE, ttl=DURATION")
       ->type_name("KEY[,FALLBACK_KEY]...:DIR[:OPTIONS]")
       ->allow_extra_args(false);
   command

@@ -29,10 +29,6 @@ inline constexpr Duration kMinTtl = 1s;
 inline constexpr Duration kMaxTtl = 24h * 36500;
 inline constexpr int kMaxCacheKeyCount = 16;  // Of one clone.
 inline constexpr Duration kDefaultCacheTtl = 24h * 7;
-// A job loses the merge lock of a key if it does not renew it for the first of these times, or has
-// held it for the second.
-inline constexpr Duration kMergeLockLease = 3s;
-inline constexpr Duration kMaxMergeLockTime = 2min;
 inline constexpr std::size_t kMaxTenantNameLength = 63;
 inline constexpr std::size_t kMaxTenantCount = 20'000;
 inline constexpr std::string_view kDefaultTenantName = "default";

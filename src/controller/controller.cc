@@ -38,7 +38,7 @@ bool uses_names(const control::Request& request) {
          request.has_list_tenants_after() || request.has_create_token() ||
          request.has_list_tokens_after() || request.has_rotate_secret() ||
          request.has_create_output() || request.has_publish_output() ||
-         request.has_acquire_merge_lock() || request.has_mark_full_version();
+         request.has_mark_full_version();
 }
 
 // A node reports the first leader of a volume to a busy root only with its next heartbeat.
@@ -388,7 +388,6 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     case control::Request::kPublishCache:
     case control::Request::kDeleteCache:
     case control::Request::kFindCacheKey:
-    case control::Request::kAcquireMergeLock:
     case control::Request::kMarkFullVersion:
     case control::Request::kListCachesAfter:
       return start_clone_request(origin, request, timeout);

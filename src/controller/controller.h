@@ -7,7 +7,6 @@
 #include "controller/access/forwarded_callers.h"
 #include "controller/access/secret_rotator.h"
 #include "controller/access/token_catalog.h"
-#include "controller/catalog/merge_locks.h"
 #include "controller/membership/refresher.h"
 #include "controller/pending_answers.h"
 #include "controller/recovery/name_lease.h"
@@ -137,8 +136,6 @@ class Controller {
                      Duration timeout);
   void publish_cache(const RequestOrigin& origin, TenantId tenant_id,
                      const control::PublishCacheRequest& request, Duration timeout);
-  void acquire_merge_lock(const RequestOrigin& origin, const QualifiedName& key, VolumeId clone_id,
-                          Duration timeout);
 
   ReplicaHost& host_;
   OverloadDetector handshake_overload_;
@@ -155,7 +152,6 @@ class Controller {
   ForwardedCallers forwarded_callers_{state_.get_access_table()};
   RequestQueue volume_requests_;
   RequestQueue listing_requests_;
-  MergeLocks merge_locks_{state_};
   PendingAnswers pending_answers_{context_};
   std::optional<Parts> parts_;
 };

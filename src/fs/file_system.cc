@@ -325,7 +325,6 @@ void FileSystem::finish_clone(const Callback<CloneSummary>& callback) {
         const CloneSummary summary{
             .is_changed = writer_->has_changes(),
             .is_complete_copy = flattener_->is_complete(),
-            .needs_copy = flattener_->needs_copy(),
             .copy_error = copy_result ? std::nullopt : std::optional(copy_result.error())};
         const Callback<void> finish = [=](const Result<void>& result) {
           callback(result ? Result<CloneSummary>(summary) : tl::unexpected(result.error()));

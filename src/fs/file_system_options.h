@@ -34,14 +34,11 @@ struct FlatteningBounds {
   std::uint64_t min_dead_bytes = 64 * kMiB;
   // Of a copy that is not required, from the mount. A shorter job would only waste a partial one.
   Duration start_delay = 1s;
-  // Makes no copy, and sets CloneSummary::needs_copy instead of a required one.
-  bool defers_copy = false;
 };
 
 struct CloneSummary {
   bool is_changed = false;
   bool is_complete_copy = false;  // The volume has layers, and needs none of them any more.
-  bool needs_copy = false;
   // Why a required copy is incomplete. All changes are saved, but must not be published.
   std::optional<Error> copy_error;
 };

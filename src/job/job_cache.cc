@@ -55,7 +55,7 @@ bool JobCache::may_run_without_clone(const Error& error) const {
 }
 
 std::shared_ptr<ChangeLog> JobCache::create_change_log() {
-  return change_log_ = std::make_shared<ChangeLog>(request_.merges_changes);
+  return change_log_ = std::make_shared<ChangeLog>();
 }
 
 // A clone is private only after the finalization.
@@ -78,16 +78,7 @@ void JobCache::report_full_version(ClientStack& stack, const VolumeRoute& clone)
       *result_->restored_key, result ? ", so later jobs that would restore it start empty" : ""));
 }
 
-void JobCache::hold_sealed_clone(ClientStack& stack, RenewalThread& renewal_thread,
-                                 const VolumeRoute& clone) {
-  if (request_.merges_changes) {
-    clone_reader_ = stack.wait_for_attachment({.route = clone}, [] { return false; });
-    clone_reader_.map([&](const auto& reader) { renewal_thread.add_attachment(*reader); });
-  }
-}
-
-void JobCache::publish_clone(ClientStack& stack, RenewalThread& renewal_thread, VolumeId clone_id,
-                             CacheMergeOptions merge_options) {
+void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
   if (has_skipped_intact_version_) {
     warn_of_publication(
         fmt::format("key={0} keeps its version: this job started without it, but it is not "
@@ -95,37 +86,21 @@ void JobCache::publish_clone(ClientStack& stack, RenewalThread& renewal_thread, 
                     result_->key));
     return delete_private_volume(stack, clone_id);
   }
-  Result<void> result;
-  if (request_.merges_changes) {
-    merge_options.key = result_->key;
-    merge_options.key_ttl = request_.key_ttl;
-    merge_options.clone_options = clone_options_;
-    result = std::exchange(clone_reader_, nullptr)
-                 .and_then([&](const std::shared_ptr<VolumeIo>& reader) {
-                   return publish_with_merge(stack, renewal_thread,
-                                             {clone_id, reader, *change_log_}, merge_options);
-                 })
-                 .map([&](bool is_merged) { result_->is_merged = is_merged; });
-  } else {
-    result = stack.wait_for_result<void>([&](const auto& callback) {
-      stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
-    });
-  }
+  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
+    stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
+  });
   result_->is_published = result.has_value();
-  bool is_clone_unused = result_->is_merged.value_or(false);
   if (!result) {
     const ErrorCode code = result.error().code;
-    const bool is_refused = code == ErrorCode::kAlreadyExists ||
-                            (request_.merges_changes && code != ErrorCode::kUnknownOutcome);
+    const bool is_refused = code == ErrorCode::kAlreadyExists;
     warn_of_publication(fmt::format("key={} {} version: {}", result_->key,
                                     is_refused ? "keeps its" : "may still have its previous",
                                     format_error(name_key_in_error(result.error()))));
-    is_clone_unused = (is_refused && code != ErrorCode::kNoQuorum) ||
-                      code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied;
-  }
-  // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl ends.
-  if (is_clone_unused) {
-    delete_private_volume(stack, clone_id);
+    // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl
+    // ends.
+    if (is_refused || code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied) {
+      delete_private_volume(stack, clone_id);
+    }
   }
 }
 

@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "job/cache_merge.h"
+#include "api/client_stack.h"
+#include "fs/layers/change_log.h"
 #include "root_client/root_client.h"
 
 namespace ramvol {
@@ -18,7 +19,6 @@ struct CacheRequest {
   Duration key_ttl{};
   bool has_explicit_size = false;  // Otherwise a clone has the size of its version.
   bool may_write_key = true;       // False with `no-save`.
-  bool merges_changes = false;
   // Otherwise the job gets an empty local directory if it has no clone after `timeout`.
   bool is_required = false;
   Duration timeout = kDefaultCacheTimeout;
@@ -28,7 +28,6 @@ struct CacheResult {
   std::string key;
   std::optional<std::string> restored_key;
   bool is_published = false;
-  std::optional<bool> is_merged;    // Only with `merge`: into the version of another job.
   std::string publication_warning;  // Empty unless a publication was due and has failed.
 };
 
@@ -37,9 +36,7 @@ class JobCache {
  public:
   explicit JobCache(const CacheRequest& request)
       : request_(request),
-        result_(std::make_shared<CacheResult>(CacheResult{
-            .key = request.keys.front(),
-            .is_merged = request.merges_changes ? std::optional(false) : std::nullopt})) {}
+        result_(std::make_shared<CacheResult>(CacheResult{request.keys.front()})) {}
 
   // Clones the version of the first key that has a usable one, or else creates an empty volume.
   // Ignores the name in `creation`.
@@ -60,15 +57,9 @@ class JobCache {
   // jobs start empty, since each would fail in the same way.
   void report_full_version(ClientStack& stack, const VolumeRoute& clone);
 
-  // Call it right after the seal. A clone with `merge` then outlasts the merges of other jobs.
-  void hold_sealed_clone(ClientStack& stack, RenewalThread& renewal_thread,
-                         const VolumeRoute& clone);
-
-  // Points the first key at the sealed clone, or at the result of its merge, unless the job has
-  // skipped a version of that key which was only unavailable. A failure is only a warning, and a
-  // refusal deletes the clone. Sets the key, its ttl and the clone's options in `merge_options`.
-  void publish_clone(ClientStack& stack, RenewalThread& renewal_thread, VolumeId clone_id,
-                     CacheMergeOptions merge_options);
+  // Points the first key at the sealed clone, unless the job has skipped a version of that key
+  // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.
+  void publish_clone(ClientStack& stack, VolumeId clone_id);
 
   // Prints why the clone is not published, and keeps that in the result.
   void warn_of_publication(const std::string& warning);
@@ -83,7 +74,6 @@ class JobCache {
   std::shared_ptr<CacheResult> result_;  // A cancelled request can complete after this object ends.
   CloneCacheOptions clone_options_;
   std::shared_ptr<ChangeLog> change_log_;
-  Result<std::shared_ptr<VolumeIo>> clone_reader_;  // With `merge`, from the seal on.
   bool has_skipped_intact_version_ = false;
 };
 

@@ -139,14 +139,13 @@ Result<MountRequest> make_cache_request(const MountArgument& argument, const Job
   Result<MountRequest> request = make_writable_request(argument, options);
   RAMVOL_RETURN_IF_ERROR(request);
   const Duration ttl = request->creation->ttl;
-  const CacheRequest& cache = request->cache.emplace(
-      CacheRequest{.keys = absl::StrSplit(argument.name, ','),
-                   .key_ttl = ttl == 0s ? kDefaultCacheTtl : ttl,
-                   .has_explicit_size = request->has_explicit_size,
-                   .may_write_key = !argument.skips_publication,
-                   .merges_changes = argument.merges_changes && !argument.skips_publication,
-                   .is_required = argument.is_required,
-                   .timeout = options.cache_timeout});
+  const CacheRequest& cache =
+      request->cache.emplace(CacheRequest{.keys = absl::StrSplit(argument.name, ','),
+                                          .key_ttl = ttl == 0s ? kDefaultCacheTtl : ttl,
+                                          .has_explicit_size = request->has_explicit_size,
+                                          .may_write_key = !argument.skips_publication,
+                                          .is_required = argument.is_required,
+                                          .timeout = options.cache_timeout});
   if (cache.keys.size() > kMaxCacheKeyCount) {
     return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
                       cache.keys.size(), kMaxCacheKeyCount);
@@ -158,9 +157,6 @@ Result<MountRequest> make_cache_request(const MountArgument& argument, const Job
   RAMVOL_RETURN_IF_ERROR(validate_cache_keys(cache.keys));
   make_private(*request);
   request->options.may_publish = !argument.skips_publication;
-  if (cache.merges_changes) {
-    request->options.flattening_bounds = kMergeFlatteningBounds;
-  }
   return request;
 }
 

@@ -16,7 +16,6 @@ struct MountArgument {
   bool has_read_lease = false;
   bool skips_publication = false;
   bool is_required = false;
-  bool merges_changes = false;
   bool replaces_existing = false;
   bool forbids_staging = false;
 };

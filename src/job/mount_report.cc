@@ -29,9 +29,6 @@ Json convert_volume_to_json(const MountReport& report) {
     Json cache = {{"key", report.cache->key},
                   {"restored_key", convert_optional_to_json(report.cache->restored_key)},
                   {"published", report.cache->is_published}};
-    if (report.cache->is_merged) {
-      cache["merged"] = *report.cache->is_merged;
-    }
     return cache;
   }
   if (report.output) {

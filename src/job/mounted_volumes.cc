@@ -7,7 +7,6 @@
 #include "base/feature_level.h"
 #include "base/thread_priority.h"
 #include "base/units.h"
-#include "control/limits.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
 #include "job/local_volume.h"
@@ -382,10 +381,6 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
     Result<void> result = add_clone(request, cache, is_cancelled);
     bool is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
     const bool is_attached = volumes_.size() > volume_count;
-    if (is_attached && request.cache->merges_changes &&
-        !volumes_.back().route.parameters.is_private()) {
-      return make_feature_level_error("the option merge", kPrivateVolumeFeatureLevel);
-    }
     if (is_attached) {
       result = mount_directory(volumes_.back(), is_volume_at_fault);
     }

@@ -85,7 +85,6 @@ class MountedVolumes {
     bool is_local = false;       // The attachment is a LocalVolume.
     bool is_sealed = false;      // By this process.
     bool has_failed_job = false;
-    bool needs_copy = false;  // See CloneSummary.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);

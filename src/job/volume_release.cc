@@ -75,7 +75,6 @@ Result<void> MountedVolumes::stop_mount(Volume& volume) {
     if (!volume.cache) {
       return;
     }
-    volume.needs_copy = summary.needs_copy;
     if (summary.copy_error) {
       volume.cache->warn_of_publication(
           fmt::format("key={} keeps its version, because its layers could not be copied: {}",
@@ -103,14 +102,6 @@ Result<void> MountedVolumes::release_volume(Volume& volume) {
     dynamic_cast<ClockedVolumeIo&>(*volume.attachment).release_with_action(action, callback);
   }));
   volume.is_sealed = volume.request.seals_volume();
-  if (volume.is_sealed && volume.cache) {
-    VolumeRoute route = volume.route;
-    if (action == ReleaseAction::kSealWithoutLayers) {
-      route.layers.clear();
-      route.parameters.layer_count = 0;
-    }
-    volume.cache->hold_sealed_clone(*stack_, *renewal_thread_, route);
-  }
   if (action == ReleaseAction::kRetire) {
     std::ignore = stack_->wait_for_result<void>([&](const auto& callback) {
       stack_->get_root_client().delete_volume_by_id(volume.route.volume_id, callback);
@@ -132,11 +123,7 @@ Result<void> MountedVolumes::publish_volume(Volume& volume) {
   } else if (!volume.request.seals_volume()) {  // A review after the seal has cancelled it.
     delete_private_volume(*stack_, volume_id);
   } else if (volume.cache) {
-    volume.cache->publish_clone(*stack_, *renewal_thread_, volume_id,
-                                {.root_uid = volume.request.options.root_uid,
-                                 .root_gid = volume.request.options.root_gid,
-                                 .needs_copy = volume.needs_copy,
-                                 .is_cancelled = [this] { return has_cancellation_; }});
+    volume.cache->publish_clone(*stack_, volume_id);
   } else {
     is_committing_ = true;
     return volume.output->publish_volume(*stack_, volume_id);
@@ -173,17 +160,12 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
       }
     }
   }
-  // The outputs are first, so no cache is published by a job that fails here. A merge is last,
-  // because it can wait for longer than the ttl of the other clones. Its time is no stall.
-  for (const bool merges : {false, true}) {
-    for (Volume& volume : volumes_) {
-      if ((volume.cache && volume.request.cache->merges_changes) == merges) {
-        review_outputs(completion, result);
-        const Stopwatch root_stopwatch;
-        record_step(volume, publish_volume(volume));
-        volume.statistics.add_wait(merges ? 0s : root_stopwatch.get_elapsed_time());
-      }
-    }
+  // The outputs are first, so no cache is published by a job that fails here.
+  for (Volume& volume : volumes_) {
+    review_outputs(completion, result);
+    const Stopwatch root_stopwatch;
+    record_step(volume, publish_volume(volume));
+    volume.statistics.add_wait(root_stopwatch.get_elapsed_time());
   }
   final_job_time_ = job_stopwatch_.get_elapsed_time();
   for (const MountReport& report : list_reports()) {

@@ -24,9 +24,8 @@ struct MountOptions {
   uid_t root_uid = geteuid();
   gid_t root_gid = getegid();
   WriterMode mode = WriterMode::kStrict;  // A reader ignores it.
-  bool may_publish = false;               // For these three, see FileSystemOptions.
+  bool may_publish = false;               // For these two, see FileSystemOptions.
   std::shared_ptr<ChangeLog> change_log;
-  FlatteningBounds flattening_bounds;
   // The group enforces that the volume has no other writer, ever, and no reader before its seal.
   // False for the clone of a cache in a cluster below kPrivateVolumeFeatureLevel.
   bool is_private = false;

@@ -61,8 +61,7 @@ bool is_within_tenant(const control::Request& request) {
          request.has_publish_cache() || request.has_delete_cache() ||
          request.has_find_cache_key() || request.has_list_caches_after() ||
          request.has_create_token() || request.has_create_output() ||
-         request.has_publish_output() || request.has_acquire_merge_lock() ||
-         request.has_mark_full_version();
+         request.has_publish_output() || request.has_mark_full_version();
 }
 
 void discard_response(control::Response&& /*response*/) {}
@@ -367,27 +366,14 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
 
 void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                                Callback<void> callback) {
-  control::PublishCacheRequest publication;
-  publication.set_key(key);
-  publication.set_volume_id(get_value(volume_id));
-  publication.set_ttl_ns(key_ttl.count());
-  publish_version(publication, std::move(callback));
-}
-
-void RootClient::publish_version(const control::PublishCacheRequest& publication,
-                                 Callback<void> callback) {
   control::Request request;
-  *request.mutable_publish_cache() = publication;
-  implementation_->call_leader(validate_publish_request(publication), std::move(request),
-                               discard_response, std::move(callback));
-}
-
-void RootClient::acquire_merge_lock(const std::string& key, VolumeId clone_id,
-                                    Callback<void> callback) {
-  control::Request request;
-  request.mutable_acquire_merge_lock()->set_key(key);
-  request.mutable_acquire_merge_lock()->set_clone_id(get_value(clone_id));
-  implementation_->call_leader({}, std::move(request), discard_response, std::move(callback));
+  control::PublishCacheRequest& publish = *request.mutable_publish_cache();
+  publish.set_key(key);
+  publish.set_volume_id(get_value(volume_id));
+  publish.set_ttl_ns(key_ttl.count());
+  const Result<void> validation = validate_publish_request(publish);
+  implementation_->call_leader(validation, std::move(request), discard_response,
+                               std::move(callback));
 }
 
 void RootClient::create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback) {

@@ -148,12 +148,6 @@ class RootClient : public VolumeLocator {
   void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                      Callback<void> callback);
 
-  // The same with all fields of the request.
-  void publish_version(const control::PublishCacheRequest& publication, Callback<void> callback);
-  // Waits some seconds for the lock of `key`, and then fails with kBusy. A repetition keeps the
-  // position in the queue, or renews the lock. See docs/design/cache-merges.md.
-  void acquire_merge_lock(const std::string& key, VolumeId clone_id, Callback<void> callback);
-
   // Creates an empty private volume with a generated name. See docs/design/private-volumes.md.
   void create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
 

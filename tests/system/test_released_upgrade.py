@@ -146,9 +146,6 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
 def test_old_commands_work_in_a_finalized_cluster(old_cluster, tmp_path):
     cluster = old_cluster.use_current_program()
     upgrade_daemons(cluster, RAMVOLD)
-    result = cluster.run("run", "--cache", f"key:{tmp_path}:merge,size=2MiB", "--", "true",
-                         check=False)
-    assert "--finalize" in assert_error(result, "invalid_argument")
     finalize_upgrade(cluster)
 
     with run_mixed_load(old_cluster, cluster):

@@ -132,11 +132,6 @@ class RequestAuthorizer {
     return authorize_id(Action::kWrite, VolumeId{request.volume_id()});
   }
 
-  Result<void> authorize_merge_lock(const control::MergeLockRequest& request) const {
-    RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.key()));
-    return authorize_id_unless_deleted(Action::kWrite, VolumeId{request.clone_id()});
-  }
-
   Result<void> authorize_full_mark(const control::MarkFullVersionRequest& request) const {
     RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.first_key()));
     return authorize_key(Action::kRead, request.restored_key());
@@ -238,8 +233,6 @@ Result<void> authorize_request(ClusterState& state, const Claims& claims,
       return authorizer.authorize_name(Action::kRead, request.inspect_volume_name());
     case control::Request::kPublishCache:
       return authorizer.authorize_publication(request.publish_cache());
-    case control::Request::kAcquireMergeLock:
-      return authorizer.authorize_merge_lock(request.acquire_merge_lock());
     case control::Request::kMarkFullVersion:
       return authorizer.authorize_full_mark(request.mark_full_version());
     case control::Request::kFindCacheKey:

@@ -83,8 +83,6 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
       return {.action = kReadAction, .name = request.inspect_volume_name()};
     case control::Request::kMarkFullVersion:
       return {.action = "mark_full_version", .name = request.mark_full_version().restored_key()};
-    case control::Request::kAcquireMergeLock:
-      return {.action = kReadAction, .name = request.acquire_merge_lock().key()};
     case control::Request::kFindCacheKey:
       return {.action = kReadAction, .name = request.find_cache_key()};
     case control::Request::kFindTenantName:

@@ -10,9 +10,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/catalog/key_prefixes.h"
-#include "controller/catalog/merge_locks.h"
 #include "controller/catalog/volume_lifetime.h"
-#include "controller/state/layer_health.h"
 
 namespace ramvol {
 namespace {
@@ -48,22 +46,6 @@ Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
   return {};
 }
 
-// The compare-and-swap of a merge. Volume ids and publication ids come from one sequence.
-Result<void> check_merge(ClusterState& state, const QualifiedName& key,
-                         const control::PublishCacheRequest& request, Time now) {
-  const VolumeId clone_id{request.merged_clone_id()};
-  RAMVOL_RETURN_IF_ERROR(check_merging_clone(state, key, clone_id));
-  RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *state.find_volume(clone_id)));
-  const control::CacheRecord* record = state.get_caches().find_record(key);
-  if (record != nullptr && record->publication_id() > request.volume_id() &&
-      assess_with_layers(state, *state.find_volume(VolumeId{record->volume_id()}), now).state !=
-          control::VOLUME_LOST) {
-    return make_error(ErrorCode::kBusy, "another job has published cache key={} meanwhile",
-                      key.name);
-  }
-  return {};
-}
-
 }  // namespace
 
 void erase_cache(ClusterState& state, const QualifiedName& key) {
@@ -78,7 +60,7 @@ bool was_published(ClusterState& state, VolumeId volume_id) {
 }
 
 Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,
-                             const control::PublishCacheRequest& request, Time now) {
+                             const control::PublishCacheRequest& request) {
   if (was_published(state, VolumeId{request.volume_id()})) {
     mark_rare_branch("root.repeated_publication");
     return Result<void>();
@@ -112,9 +94,6 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
                       volume->get_name(), request.key());
   }
   RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
-  if (request.merged_clone_id() != 0) {
-    RAMVOL_RETURN_IF_ERROR(check_merge(state, {tenant_id, request.key()}, request, now));
-  }
   release_version(state, {tenant_id, request.key()});
   control::CacheRecord record;
   record.set_tenant_id(get_value(tenant_id));
@@ -123,12 +102,10 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
   record.set_publication_id(state.allocate_sequence());
   const control::CacheRecord* previous_record =
       state.get_caches().find_record({tenant_id, request.key()});
-  const std::uint64_t job_clone_id = request.merged_clone_id() != 0
-                                         ? std::min(request.merged_clone_id(), request.volume_id())
-                                         : request.volume_id();
   // Without stored deletions, the job may have started before one that has taken effect.
-  const std::uint64_t own_start =
-      state.get_feature_level() >= kRootLeaseFeatureLevel ? job_clone_id : record.publication_id();
+  const std::uint64_t own_start = state.get_feature_level() >= kRootLeaseFeatureLevel
+                                      ? request.volume_id()
+                                      : record.publication_id();
   record.set_lifetime_start(previous_record != nullptr
                                 ? std::min(get_lifetime_start(*previous_record), own_start)
                                 : own_start);
@@ -136,9 +113,6 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
   if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
     control::CachePublisher rights = describe_publisher(publisher, tenant_id);
     restrict_publisher(*volume, request.key(), rights);
-    if (const Volume* merged_clone = state.find_volume(VolumeId{request.merged_clone_id()})) {
-      restrict_publisher(*merged_clone, request.key(), rights);
-    }
     record_publisher(rights, record);
   }
   state.get_caches().put_record(std::move(record));

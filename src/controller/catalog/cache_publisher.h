@@ -14,7 +14,7 @@ bool was_published(ClusterState& state, VolumeId volume_id);
 // Fails unless the volume is of that tenant and a replica has reported its seal, and if one of
 // the keys that the volume watches was deleted after its creation.
 Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,
-                             const control::PublishCacheRequest& request, Time now);
+                             const control::PublishCacheRequest& request);
 
 Result<const control::CacheRecord*> find_cache(ClusterState& state, const QualifiedName& key);
 

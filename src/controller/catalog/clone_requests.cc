@@ -19,16 +19,12 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     return context_.respond_done(origin,
                                  make_feature_level_error("this request", kCloneFeatureLevel));
   }
-  if (state_.get_feature_level() < kPrivateVolumeFeatureLevel &&
-      (request.has_acquire_merge_lock() || request.has_mark_full_version())) {
+  if (state_.get_feature_level() < kPrivateVolumeFeatureLevel && request.has_mark_full_version()) {
     return context_.respond_done(
         origin, make_feature_level_error("this request", kPrivateVolumeFeatureLevel));
   }
   const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
-    case control::Request::kAcquireMergeLock:
-      return acquire_merge_lock(origin, {tenant_id, request.acquire_merge_lock().key()},
-                                VolumeId{request.acquire_merge_lock().clone_id()}, timeout);
     case control::Request::kMarkFullVersion:
       return context_.respond_done(
           origin, validate_cache_key(request.mark_full_version().first_key()).map([&] {
@@ -167,30 +163,12 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
             check_skipped_version(state_, tenant_id, request, context_.runtime.get_time())
                 .and_then([&] {
                   return publish_version(state_, tenant_id, context_.get_principal(origin).claims,
-                                         request, context_.runtime.get_time());
+                                         request);
                 });
         if (!publication) {
           return context_.respond_done(origin, publication);
         }
         respond_after_key_change(origin, {tenant_id, request.key()}, VolumeId{request.volume_id()});
-      });
-}
-
-void Controller::acquire_merge_lock(const RequestOrigin& origin, const QualifiedName& key,
-                                    VolumeId clone_id, Duration timeout) {
-  if (const Result<void> check = check_merging_clone(state_, key, clone_id); !check) {
-    return context_.respond_done(origin, check);
-  }
-  const auto waiter = merge_locks_.add_waiter(key, clone_id, context_.runtime.get_time());
-  pending_answers_.add_request(
-      origin, timeout, [=, this](bool is_overdue) -> std::optional<Result<void>> {
-        if (merge_locks_.try_acquire(key, *waiter, context_.runtime.get_time())) {
-          return Result<void>();
-        }
-        if (!is_overdue) {
-          return std::nullopt;
-        }
-        return make_error(ErrorCode::kBusy, "another job is merging into cache key={}", key.name);
       });
 }
 

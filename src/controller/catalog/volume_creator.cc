@@ -249,7 +249,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
   } else {
     refusal = place_volume(creation, **lineage);
     // No plan evicts the new clone's own layers. If only those are in the way, every job with that
-    // key would fail, so this one evicts them and starts empty. An export or a merge fails instead.
+    // key would fail, so this one evicts them and starts empty. An export fails instead.
     if (!refusal && refusal.error().code == ErrorCode::kNoSpace &&
         (*lineage)->has_restored_key_index() &&
         waiter.request.source().job_kind() != control::JOB_NONE) {

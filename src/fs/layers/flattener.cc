@@ -43,14 +43,9 @@ bool Flattener::is_complete() const {
          !writer_.inherits_checkpoint();
 }
 
-bool Flattener::needs_copy() const {
-  return writer_.has_changes() && exceeds_bounds(/*factor=*/2) && !is_complete();
-}
-
 // An unchanged clone is never published, so its copy would be wasted.
 Time Flattener::poll() {
-  if (state_ == State::kIdle && !bounds_.defers_copy && writer_.has_changes() &&
-      exceeds_bounds(/*factor=*/1)) {
+  if (state_ == State::kIdle && writer_.has_changes() && exceeds_bounds(/*factor=*/1)) {
     if (channel_.get_time() < earliest_start_time_ && !exceeds_bounds(/*factor=*/2)) {
       return earliest_start_time_;
     }
@@ -85,7 +80,8 @@ void Flattener::stop_copy() {
 void Flattener::finish_copy(Callback<void> callback) {
   stop_copy();
   read_error_.reset();
-  if (state_ == State::kEnded && !bounds_.defers_copy && needs_copy()) {
+  if (state_ == State::kEnded && writer_.has_changes() && exceeds_bounds(/*factor=*/2) &&
+      !is_complete()) {
     mark_rare_branch("fs.publishing_waits_for_copy");
     state_ = State::kCopying;
     next_inode_id_ = next_page_ = 0;

@@ -26,8 +26,6 @@ class Flattener {
 
   // Returns whether the clone has layers and needs none of them.
   [[nodiscard]] bool is_complete() const;
-  // Returns whether the clone has changed, is past twice a bound, and is no complete copy.
-  [[nodiscard]] bool needs_copy() const;
 
  private:
   enum class State : std::uint8_t { kIdle, kCopying, kCheckpointing, kEnded };

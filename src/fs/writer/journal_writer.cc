@@ -187,7 +187,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
   const bool has_operations = !transaction.operations.empty();
   const bool was_incomplete = is_file && inode->attributes.is_incomplete();
   if (options_.change_log) {
-    options_.change_log->record_change(get_tree(), transaction);
+    options_.change_log->record_inherited_size(get_tree());
   }
   apply_transaction(transaction);
   // A file that becomes incomplete has no operation, but its holes stop reading as zeros.

@@ -24,7 +24,6 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
       .is_private = options.is_private,
       .may_publish = options.may_publish,
       .change_log = options.change_log,
-      .flattening_bounds = options.flattening_bounds,
   };
   if (options.is_private) {  // With the caches and the metadata of 50,000 files, under 256 MiB.
     file_system_options.async_buffer_bytes = 64 * kMiB;

@@ -71,7 +71,6 @@ class JobRunners:
             counts[f"{job.kind}.{'steps' if job.has_steps else 'run'}"] += 1
             counts[f"{job.kind}.fault.{fault}"] += 1
             counts[f"{job.kind}.exit.{record.exit_code}.published.{report.get('published')}"] += 1
-            counts[f"{job.kind}.merged"] += bool(report.get("merged"))
         return dict(sorted(counts.items()))
 
     def assert_no_violations(self, violations: Iterable[str]) -> None:

@@ -38,7 +38,7 @@ class JobSpecification:
     kind: str  # "cache" or "output"
     name: str
     size: str
-    flags: Sequence[str]  # Such as "merge" and "replace".
+    flags: Sequence[str]  # Such as "replace".
     command: Sequence[object]  # It gets the directory as its last argument.
     has_steps: bool = False  # `mount` and `unmount --publish` instead of `run`.
     fault: str | None = None
