@@ -179,13 +179,12 @@ def format_shares(machines: list[MachineRound]) -> str:
     means = {name: statistics.mean(split[name] for split in splits) for name in splits[0]}
     totals = [machine.sum_samples(seconds) for machine in machines]
     counts = {name: statistics.mean(total[name] for total in totals) for name in totals[0]}
-    stall_seconds = statistics.mean(machine.sum_steps("stall_seconds") for machine in machines)
     return format_table([
         [f"Until {seconds:.1f} s", *means], ["Core-seconds", *means.values()],
         ["Percent", *(100 * value / sum(means.values()) for value in means.values())],
     ]) + (f"\n\nA machine sent {counts['sent_bytes'] / 1e6:.0f} MB, had {counts['packets']:.0f} "
           f"packets and {counts['disk_bytes'] / 1e6:.0f} MB of disk I/O. Its threads were runnable "
-          f"for {counts['runnable']:.0f} s, and its mounts stalled for {stall_seconds:.0f} s.")
+          f"for {counts['runnable']:.0f} s.")
 
 
 def format_machines(machines: list[MachineRound]) -> str:

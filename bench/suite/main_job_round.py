@@ -5,7 +5,6 @@ Each half of a job is a main_job.sh that is spawned early, so that no launch wai
 
 import contextlib
 import hashlib
-import json
 import os
 import random
 import re
@@ -183,15 +182,10 @@ class Round:
 
     def _describe_step(self, step: str, name: str) -> JsonObject:
         directory = self._get_directory(step, name)
-        result_path = directory.with_suffix(".json")
-        result = json.loads(result_path.read_text()) if result_path.exists() else {}
         return {
             "step": step, "name": name,
             **{event.removeprefix(f"{step}-"): value
                for event, value in self.records.get(name, {}).items() if event.startswith(step)},
             "cpu_seconds": read_cpu_seconds(directory.with_suffix(".total_times")),
             "tool_cpu_seconds": read_cpu_seconds(directory.with_suffix(".tool_times")),
-            "stall_seconds": sum(mount["statistics"]["stall_seconds"]
-                                 for kind in ("volumes", "caches", "outputs")
-                                 for mount in result.get(kind, []) if mount.get("statistics")),
             "message": directory.with_suffix(".log").read_text()[-MAX_MESSAGE_LENGTH:]}

@@ -1,5 +1,7 @@
 # Statistics and stalls of a job
 
+This feature was removed before its release. The Git history has its code and documentation.
+
 ## The problem
 
 A paused leader doubled a job's time, and neither the job nor the status page showed it.

@@ -6,10 +6,8 @@
 #include "cli/command_line.h"
 #include "cli/status_report.h"
 #include "cli/summary_json.h"
-#include "monitor/activity_window.h"
 #include "monitor/http_server.h"
 #include "monitor/metrics.h"
-#include "net/boot_clock.h"
 
 namespace ramvol {
 namespace {
@@ -27,22 +25,13 @@ Result<ClusterSample> poll_cluster(ClusterClient& client) {
   return ClusterSample{std::move(*status), std::move(*nodes)};
 }
 
-// The page has tables of the largest tenants and keys, so its summary does not repeat them.
-std::vector<TableRow> summarize_for_page(control::ClusterStatus status) {
-  status.mutable_tenants()->clear_largest_tenants();
-  status.mutable_tenants()->clear_largest_keys();
-  return summarize_cluster(status);
-}
-
-MonitorSnapshot create_snapshot(const Result<ClusterSample>& sample, ActivityWindow& activity) {
+MonitorSnapshot create_snapshot(const Result<ClusterSample>& sample) {
   MonitorSnapshot snapshot{.metrics = format_metrics(sample)};
   Json document;
   if (sample) {
-    activity.add_sample(read_boot_clock(), *sample);
     document = {{"problems", describe_problems(sample->status, sample->nodes)},
-                {"summary", summarize_for_page(sample->status)},
+                {"summary", summarize_cluster(sample->status)},
                 {"status", convert_to_json(sample->status)},
-                {"activity", activity.summarize_activity()},
                 {"nodes", convert_to_json_array(sample->nodes)}};
     for (const control::NodeSummary& node : sample->nodes) {
       if (node.state() == control::NODE_UP) {
@@ -69,15 +58,14 @@ Result<void> run_monitor(CommandContext& context, const MonitorOptions& options)
   if (!first_sample && first_sample.error().code == ErrorCode::kPermissionDenied) {
     return tl::unexpected(first_sample.error());
   }
-  ActivityWindow activity;
-  const auto server = HttpServer::start(*address, create_snapshot(first_sample, activity));
+  const auto server = HttpServer::start(*address, create_snapshot(first_sample));
   RAMVOL_RETURN_IF_ERROR(server);
   const std::string url = fmt::format("http://{}/", (*server)->get_address());
   print_result(context, {{"url", url}}, "Serving " + url);
   std::fflush(stdout);
   while (true) {
     client->run_for(options.poll_interval);
-    (*server)->publish_snapshot(create_snapshot(poll_cluster(*client), activity));
+    (*server)->publish_snapshot(create_snapshot(poll_cluster(*client)));
   }
 }
 

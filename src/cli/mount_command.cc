@@ -1,11 +1,9 @@
 // The arguments of `ramvol mount` and `ramvol unmount`.
 #include <algorithm>
-#include <cstdio>
 
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/mount_options.h"
-#include "cli/output.h"
 #include "job/job_options.h"
 #include "job/mount_service.h"
 #include "job/unmount_socket.h"
@@ -57,32 +55,17 @@ Result<MountRequest> make_mount_request(const MountCommandOptions& options) {
 Result<void> run_mount(CommandContext& context, const MountCommandOptions& options) {
   const Result<MountRequest> request = make_mount_request(options);
   RAMVOL_RETURN_IF_ERROR(request);
-  const auto print_report = [&context](const MountReport& report) {
-    if (context.is_json) {
-      print_json(convert_to_json(report));
-      std::fflush(stdout);
-    }
-  };
   if (!options.is_detached) {
-    return serve_mount(context.config_path, *request, print_report);
+    return serve_mount(context.config_path, *request);
   }
-  return serve_detached_mount(context.config_path, *request, print_report).map([&](int exit_code) {
+  return serve_detached_mount(context.config_path, *request).map([&](int exit_code) {
     context.exit_code = exit_code;
   });
 }
 
-Result<void> run_unmount(CommandContext& context, const UnmountOptions& options) {
-  Json report;
-  Result<void> result = request_unmount(
-      options.directory, options.should_publish ? UnmountAction::kPublish : UnmountAction::kEnd,
-      report);
-  if (report.contains("stall_warning") && report["stall_warning"].is_string()) {
-    print_warning(report["stall_warning"].get<std::string>());
-  }
-  if (context.is_json) {
-    print_json(report);
-  }
-  return result;
+Result<void> run_unmount(CommandContext& /*context*/, const UnmountOptions& options) {
+  return request_unmount(options.directory,
+                         options.should_publish ? UnmountAction::kPublish : UnmountAction::kEnd);
 }
 
 void add_private_options(CLI::App& command, MountCommandOptions& options) {

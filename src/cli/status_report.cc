@@ -106,17 +106,6 @@ std::string describe_caches(const control::TenantStatus& status) {
                            : "; largest: " + join_first_items(descriptions, total.key_count()));
 }
 
-// Returns an empty string if no job has asked for a cache.
-std::string describe_restores(const control::TenantSummary& total) {
-  const std::uint64_t restored_count = total.cache_hit_count() + total.cache_fallback_count();
-  const std::uint64_t clone_count = restored_count + total.cache_miss_count();
-  return clone_count == 0 ? ""
-                          : fmt::format("{}% of {} under this root leader; {}% from a fallback key",
-                                        get_percent(restored_count, clone_count),
-                                        format_count(clone_count, "restore"),
-                                        get_percent(total.cache_fallback_count(), clone_count));
-}
-
 // Returns "5 nodes dead (a, b, c and 2 more)", with the names of the summaries in `state`.
 template <typename Summaries, typename State>
 std::string describe_group(std::uint64_t count, std::string_view noun, const Summaries& summaries,
@@ -223,9 +212,6 @@ std::vector<TableRow> summarize_cluster(const control::ClusterStatus& status) {
   }
   if (tenants.total().key_count() + tenants.total().eviction_count() != 0) {
     rows.push_back({"Caches", describe_caches(tenants)});
-  }
-  if (const std::string restores = describe_restores(tenants.total()); !restores.empty()) {
-    rows.push_back({"Hit rate", restores});
   }
   if (status.rebuild().active_count() + status.rebuild().waiting_count() != 0) {
     rows.push_back({"Rebuild", describe_rebuild(status.rebuild())});

@@ -122,10 +122,7 @@ Json convert_to_json(const control::TenantSummary& tenant) {
           {"cache_bytes", tenant.cache_bytes()},
           {"volume_count", tenant.volume_count()},
           {"key_count", tenant.key_count()},
-          {"eviction_count", tenant.eviction_count()},
-          {"cache_hit_count", tenant.cache_hit_count()},
-          {"cache_fallback_count", tenant.cache_fallback_count()},
-          {"cache_miss_count", tenant.cache_miss_count()}};
+          {"eviction_count", tenant.eviction_count()}};
 }
 
 Json convert_to_json(const control::KeySize& key) {
@@ -165,9 +162,6 @@ Json convert_to_json(const control::ClusterStatus& status) {
           {"key_count", status.tenants().total().key_count()},
           {"cache_bytes", status.tenants().total().cache_bytes()},
           {"eviction_count", status.tenants().total().eviction_count()},
-          {"cache_hit_count", status.tenants().total().cache_hit_count()},
-          {"cache_fallback_count", status.tenants().total().cache_fallback_count()},
-          {"cache_miss_count", status.tenants().total().cache_miss_count()},
           {"largest_tenants", convert_to_json_array(status.tenants().largest_tenants())},
           {"largest_keys", convert_to_json_array(status.tenants().largest_keys())},
           {"rebuild", convert_rebuild_to_json(status.rebuild())},

@@ -53,13 +53,6 @@ ClientRequest Session::create_request(RequestType type) const {
   return {.writer_term = grant_.writer_term, .attachment_id = grant_.attachment_id, .type = type};
 }
 
-void Session::measure_call(TrafficKind kind, MeterTime start_time, const Call& call,
-                           const Result<Reply>& reply) {
-  const bool is_ok = reply && reply->response.verdict == Verdict::kOk;
-  meter_.record_request(kind, start_time, get_meter_time(),
-                        is_ok ? call.batch.get_payload_bytes() + reply->payload.size() : 0);
-}
-
 Result<void> Session::check_attachment() {
   const Time now = dispatcher_.get_runtime().get_time();
   if (!end_error_ && now >= deadline_) {
@@ -261,10 +254,8 @@ void Session::fill_pipeline() {
       continue;
     }
     in_flight_bytes_ += call->batch.get_payload_bytes();
-    call->callback = [self = shared_from_this(), write_id = next_unsent_write_id_,
-                      start_time = get_meter_time()](const Call& write,
-                                                     const Result<Reply>& reply) {
-      self->measure_call(TrafficKind::kWrite, start_time, write, reply);
+    call->callback = [self = shared_from_this(), write_id = next_unsent_write_id_](
+                         const Call& write, const Result<Reply>& reply) {
       self->handle_write_reply(write_id, write, reply);
     };
     call->spent_time = readers_->get_spent_time();
@@ -357,16 +348,7 @@ void Session::read_layer_async(std::size_t layer_index, ReadRequest request,
   }
   if (call) {
     const bool is_cacheable_read = may_use_node_cache(*call);
-    layers_.submit_read(layer_index, std::move(*call), is_cacheable_read,
-                        [weak_self = weak_from_this(), start_time = get_meter_time(),
-                         callback = std::move(callback)](const Result<ReadResult>& result) {
-                          if (const auto self = weak_self.lock()) {
-                            self->meter_.record_request(TrafficKind::kLayerRead, start_time,
-                                                        self->get_meter_time(),
-                                                        result ? result->data.size() : 0);
-                          }
-                          callback(result);
-                        });
+    layers_.submit_read(layer_index, std::move(*call), is_cacheable_read, std::move(callback));
   } else {
     post_read_error(call.error(), std::move(callback));
   }
@@ -398,9 +380,7 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     call->request.argument = copy.log_index;
   }
   call->callback = [self = shared_from_this(), copy = std::move(copy),
-                    start_time = get_meter_time(),
                     callback = std::move(callback)](const Call& read, const Result<Reply>& reply) {
-    self->measure_call(TrafficKind::kRead, start_time, read, reply);
     self->handle_read_reply(read, reply, copy, callback);
   };
   if (uses_node_cache) {
@@ -496,9 +476,7 @@ void Session::advance_release() {
     } else {
       Call call{create_request(get_release_request_type(release_action_))};
       call.request.argument = release_action_ == ReleaseAction::kSealWithoutLayers ? 1 : 0;
-      call.callback = [self = shared_from_this(), start_time = get_meter_time()](
-                          const Call& release, const Result<Reply>& reply) {
-        self->measure_call(TrafficKind::kWrite, start_time, release, reply);
+      call.callback = [self = shared_from_this()](const Call& release, const Result<Reply>& reply) {
         self->release_result_ = check_final_verdict(self->channel_->get_route(), release, reply);
         self->advance_release();
       };

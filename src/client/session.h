@@ -10,7 +10,6 @@
 #include "client/page_lease.h"
 #include "client/reader_session_client.h"
 #include "client/renewal.h"
-#include "client/traffic_meter.h"
 #include "wire/clocked_volume_io.h"
 
 namespace ramvol {
@@ -47,7 +46,6 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Duration estimate_volume_time() override;
   [[nodiscard]] bool has_readers() const override { return has_readers_; }
   ReaderSessionIo* get_reader_session_io() override { return readers_.get(); }
-  [[nodiscard]] const TrafficMeter& get_traffic_meter() const { return meter_; }
 
  private:
   struct PendingWrite {
@@ -57,12 +55,6 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   };
 
   [[nodiscard]] bool is_writer() const { return grant_.is_writer(); }
-  [[nodiscard]] MeterTime get_meter_time() const {
-    return {dispatcher_.get_runtime().get_time(), dispatcher_.get_running_time()};
-  }
-  // Records the end of a call whose callback has got `reply`.
-  void measure_call(TrafficKind kind, MeterTime start_time, const Call& call,
-                    const Result<Reply>& reply);
   [[nodiscard]] bool may_use_node_cache(const Call& read) const;
   [[nodiscard]] ClientRequest create_request(RequestType type) const;
   [[nodiscard]] Result<void> validate_extent(const Extent& extent) const;
@@ -102,7 +94,6 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
       std::make_shared<ReaderChannel>(dispatcher_, channel_, grant_.feature_level));
   std::optional<PageLease> page_lease_;
   ReadResult last_read_result_;  // Without its data.
-  TrafficMeter meter_;
 
   std::shared_ptr<RenewalRecord> renewal_record_ = std::make_shared<RenewalRecord>();
   Time deadline_ = kNever;  // As of the last update_deadline().

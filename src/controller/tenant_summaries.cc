@@ -17,12 +17,6 @@ void copy_usage(const TenantUsage& usage, control::TenantSummary& summary) {
   summary.set_volume_count(usage.volume_count);
 }
 
-void copy_restore_counts(const CacheRestoreCounts& counts, control::TenantSummary& summary) {
-  summary.set_cache_hit_count(counts.hit_count);
-  summary.set_cache_fallback_count(counts.fallback_count);
-  summary.set_cache_miss_count(counts.miss_count);
-}
-
 }  // namespace
 
 control::TenantSummary summarize_tenant(ClusterState& state, const Tenant& tenant) {
@@ -33,7 +27,6 @@ control::TenantSummary summarize_tenant(ClusterState& state, const Tenant& tenan
     summary.set_quota_bytes(tenant.record.quota_bytes());
   }
   copy_usage(tenant.usage, summary);
-  copy_restore_counts(tenant.restore_counts, summary);
   summary.set_key_count(state.get_caches().get_versions_by_use(tenant.get_id()).size());
   summary.set_eviction_count(tenant.record.eviction_count());
   return summary;
@@ -63,7 +56,6 @@ control::TenantStatus summarize_tenants(ClusterState& state) {
   control::TenantStatus status;
   status.set_tenant_count(tenants.get_tenants_by_name().size());
   copy_usage(tenants.get_total_usage(), *status.mutable_total());
-  copy_restore_counts(tenants.get_total_restore_counts(), *status.mutable_total());
   status.mutable_total()->set_key_count(state.get_caches().get_entries().size());
   status.mutable_total()->set_eviction_count(tenants.get_total_eviction_count());
   for (const auto& [reserved_bytes, tenant_id] :

@@ -13,7 +13,6 @@
 #include "fuse/mount_point.h"
 #include "job/job_identity.h"
 #include "job/job_shutdown.h"
-#include "job/result_file.h"
 #include "os/mount_users.h"
 
 namespace ramvol {
@@ -34,7 +33,7 @@ std::optional<fs::path> find_covered_working_directory(const std::vector<MountRe
 }
 
 // A token can lead here with a temporary volume. Its ttl is reported even without --ttl.
-void warn_of_other_parameters(const MountReport& volume, const MountRequest& request) {
+void warn_of_other_parameters(const JobVolume& volume, const MountRequest& request) {
   const VolumeOptions creation = request.creation.value_or(VolumeOptions{});
   const std::uint64_t size_bytes = volume.route.parameters.size_bytes;
   const Duration ttl = volume.route.parameters.ttl;
@@ -43,7 +42,7 @@ void warn_of_other_parameters(const MountReport& volume, const MountRequest& req
   const bool has_other_ttl =
       request.release_action != ReleaseAction::kRetire && ttl != creation.ttl &&
       (creation.ttl != 0s || std::chrono::abs(ttl - kTemporaryVolumeTtl) < 1ms);
-  if (!volume.is_private() && !volume.is_read_only && (has_other_size || has_other_ttl)) {
+  if (!volume.is_read_only && (has_other_size || has_other_ttl)) {
     print_warning(fmt::format("volume={} exists, and keeps its size={} and ttl={}",
                               volume.route.name, format_size(size_bytes),
                               ttl == 0s ? "none" : format_duration(ttl)));
@@ -67,7 +66,7 @@ class JobRun {
     Result<void> result =
         volumes.mount_volumes(requests, [this] { return early_signal_number_.has_value(); });
     if (result && !early_signal_number_) {
-      for (const MountReport& volume : volumes.list_reports()) {
+      for (const JobVolume& volume : volumes.list_volumes()) {
         warn_of_other_parameters(
             volume, *std::ranges::find(requests, volume.directory, [](const auto& request) {
               return request.options.directory;
@@ -78,7 +77,11 @@ class JobRun {
     const bool has_succeeded = result && completion_.has_command_succeeded();
     result = combine_results(result, volumes.unmount_all(has_succeeded ? &completion_ : nullptr));
     job_result.command_exit_code = status_.exit_code;
-    job_result.mounts = volumes.list_reports();
+    job_result.volumes = volumes.list_volumes();
+    job_result.caches = volumes.list_caches();
+    for (const OutputResult& output : volumes.list_named_outputs()) {
+      *std::ranges::find(job_result.outputs, output.name, &OutputResult::name) = output;
+    }
     RAMVOL_RETURN_IF_ERROR(result);
     return status_.exit_code.value_or(kSignalExitCodeBase + early_signal_number_.value_or(0));
   }
@@ -180,6 +183,9 @@ class JobRun {
 
 Result<int> start_job(const JobOptions& options, const std::optional<ResultFile>& result_file,
                       JobResult& job_result) {
+  for (const MountArgument& output : options.outputs) {
+    job_result.outputs.push_back({output.name});
+  }
   Result<std::vector<MountRequest>> requests = make_mount_requests(options);
   RAMVOL_RETURN_IF_ERROR(requests);
   if (result_file && is_covered_by_mount(result_file->get_directory(), *requests)) {
@@ -195,16 +201,6 @@ Result<int> start_job(const JobOptions& options, const std::optional<ResultFile>
   return JobRun(std::move(*process)).execute_job(options, std::move(*requests), job_result);
 }
 
-// The outputs get their volumes in the order of the command line, so the missing ones are the last.
-void add_missing_outputs(const JobOptions& options, JobResult& job_result) {
-  const auto has_output = [](const MountReport& mount) { return mount.output.has_value(); };
-  const auto reported_count = std::ranges::count_if(job_result.mounts, has_output);
-  for (const MountArgument& output : options.outputs | std::views::drop(reported_count)) {
-    job_result.mounts.push_back(
-        {.directory = output.directory, .output = OutputResult{output.name}});
-  }
-}
-
 }  // namespace
 
 Result<int> run_job(const Result<JobOptions>& options, const std::string& result_path) {
@@ -218,9 +214,6 @@ Result<int> run_job(const Result<JobOptions>& options, const std::string& result
   Result<int> exit_code = options.and_then(
       [&](const JobOptions& value) { return start_job(value, result_file, job_result); });
   if (result_file) {
-    if (options) {
-      add_missing_outputs(*options, job_result);
-    }
     const Result<void> outcome = exit_code.map([](int /*code*/) {});
     RAMVOL_RETURN_IF_ERROR(
         combine_results(outcome, result_file->write_result(job_result, outcome)));

@@ -19,13 +19,8 @@ namespace {
 
 class MountService {
  public:
-  using ReadyReporter = std::function<Result<void>(const MountReport&)>;
-
-  explicit MountService(std::unique_ptr<RequestListener> publish_listener = nullptr)
-      : publish_listener_(std::move(publish_listener)) {}
-
   Result<void> serve_until_stopped(const std::string& config_path, MountRequest request,
-                                   const ReadyReporter& report_ready) {
+                                   const std::function<Result<void>()>& report_ready) {
     RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
     request.options.may_be_unmounted = true;
     auto volumes = MountedVolumes::create(config_path, [this](const signalfd_siginfo& signal) {
@@ -38,38 +33,35 @@ class MountService {
     const bool should_publish = result && completion_.has_command_succeeded();
     result =
         combine_results(result, volumes_->unmount_all(should_publish ? &completion_ : nullptr));
-    if (!end_listener_) {
-      return result;
+    if (end_listener_) {
+      end_listener_->send_result(result);
     }
-    const MountReport report = volumes_->list_reports().front();
-    const Json report_json = convert_to_json(report);
-    end_listener_->send_result(result, /*warning=*/"", report_json);
     if (publish_listener_) {
+      const std::vector<CacheResult> caches = volumes_->list_caches();
       publish_listener_->send_result(
           should_publish || !result
               ? result
               : make_error(ErrorCode::kNotFound, "directory={} was unmounted and discarded first",
                            request.options.directory),
-          report.cache ? report.cache->publication_warning : "", report_json);
+          caches.empty() ? "" : caches.front().publication_warning);
     }
     return result;
   }
 
  private:
-  Result<void> start_listener(UnmountAction action, std::unique_ptr<RequestListener>& listener,
+  Result<void> start_listener(UnmountAction action, std::optional<UnmountListener>& listener,
                               bool& is_requested) {
-    if (!listener) {
-      auto created = UnmountListener::create(volumes_->get_first_device(), action);
-      RAMVOL_RETURN_IF_ERROR(created);
-      listener = std::make_unique<UnmountListener>(std::move(*created));
-    }
+    Result<UnmountListener> created = UnmountListener::create(volumes_->get_first_device(), action);
+    RAMVOL_RETURN_IF_ERROR(created);
+    listener = std::move(*created);
     return volumes_->get_loop().watch_descriptor(
         listener->get_descriptor(), [this, &listener, &is_requested] {
           is_requested |= listener->accept_request(volumes_->is_connected());
         });
   }
 
-  Result<void> serve_requests(const MountRequest& request, const ReadyReporter& report_ready) {
+  Result<void> serve_requests(const MountRequest& request,
+                              const std::function<Result<void>()>& report_ready) {
     RAMVOL_RETURN_IF_ERROR(
         volumes_->mount_volumes({request}, [this] { return is_stop_requested_; }));
     if (is_stop_requested_) {
@@ -81,7 +73,7 @@ class MountService {
           start_listener(UnmountAction::kPublish, publish_listener_, is_publish_requested_));
       RAMVOL_RETURN_IF_ERROR(volumes_->watch_mounts());
     }
-    RAMVOL_RETURN_IF_ERROR(report_ready(volumes_->list_reports().front()));
+    RAMVOL_RETURN_IF_ERROR(report_ready());
     while (true) {
       volumes_->serve_until([this] { return has_ended() || is_publish_requested_; });
       if (has_ended()) {
@@ -113,13 +105,12 @@ class MountService {
       return false;
     }
     // A cancellation of the step kills the writers together with `ramvol unmount`.
-    if (result && !publish_listener_->confirm_request()) {
+    if (result && !publish_listener_->has_waiting_requester()) {
       result = make_error(ErrorCode::kSystem, "the request for the publication was cancelled");
     }
     if (!result) {
       is_publish_requested_ = false;
-      publish_listener_->send_result(result, /*warning=*/"",
-                                     convert_to_json(volumes_->list_reports().front()));
+      publish_listener_->send_result(result);
       return false;
     }
     for (const JobOutput& output : outputs) {
@@ -130,8 +121,8 @@ class MountService {
   }
 
   std::unique_ptr<MountedVolumes> volumes_;
-  std::unique_ptr<RequestListener> end_listener_;
-  std::unique_ptr<RequestListener> publish_listener_;  // Only of a private directory.
+  std::optional<UnmountListener> end_listener_;
+  std::optional<UnmountListener> publish_listener_;  // Only of a private directory.
   JobCompletion completion_;
   Time first_request_time_ = kNever;  // Of `unmount --publish`, which is repeated after kBusy.
   bool is_stop_requested_ = false;
@@ -154,18 +145,11 @@ Result<void> detach_from_parent(const FileDescriptor& socket) {
 
 }  // namespace
 
-Result<void> serve_mount(const std::string& config_path, const MountRequest& request,
-                         const MountReadyHandler& ready_handler,
-                         std::unique_ptr<RequestListener> publish_listener) {
-  return MountService(std::move(publish_listener))
-      .serve_until_stopped(config_path, request, [&](const MountReport& report) {
-        ready_handler(report);
-        return Result<void>();
-      });
+Result<void> serve_mount(const std::string& config_path, const MountRequest& request) {
+  return MountService().serve_until_stopped(config_path, request, [] { return Result<void>(); });
 }
 
-Result<int> serve_detached_mount(const std::string& config_path, const MountRequest& request,
-                                 const MountReadyHandler& ready_handler) {
+Result<int> serve_detached_mount(const std::string& config_path, const MountRequest& request) {
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
   std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
@@ -180,10 +164,7 @@ Result<int> serve_detached_mount(const std::string& config_path, const MountRequ
     prctl(PR_SET_PDEATHSIG, SIGTERM);
     return MountService()
         .serve_until_stopped(config_path, request,
-                             [&](const MountReport& report) {
-                               ready_handler(report);
-                               return detach_from_parent(sockets->second);
-                             })
+                             [&] { return detach_from_parent(sockets->second); })
         .map([] { return 0; });
   }
   sockets->second.reset();

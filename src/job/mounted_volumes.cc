@@ -1,7 +1,5 @@
 #include "job/mounted_volumes.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
@@ -86,9 +84,7 @@ std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
   }
   const auto result = std::make_shared<std::optional<Result<T>>>();
   start([result](Result<T> value) { *result = std::move(value); });
-  const Stopwatch stopwatch;
   serve_until([&] { return result->has_value() || is_cancelled(); });
-  pending_statistics_.add_wait(stopwatch.get_elapsed_time());
   if (*result && !**result) {
     stack_->add_connection_warning((*result)->error());
   }
@@ -159,7 +155,6 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
     if (!route) {
       return {};
     }
-    const Stopwatch attach_stopwatch;
     const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
       AttachRequest attach_request =
           make_attach_request(found_route, !request.is_read_only, busy_timeout,
@@ -176,11 +171,6 @@ Result<void> MountedVolumes::attach_volume(Volume& volume,
       return stack_->wait_for_attachment(
           attach_request, found_route.is_created ? is_creation_cancelled : is_cancelled);
     });
-    // With a busy_timeout the attach may have waited for another writer instead of the cluster.
-    if (!may_abandon_attach &&
-        (busy_timeout == 0s || request.is_read_only || (*route && (*route)->is_created))) {
-      pending_statistics_.add_wait(attach_stopwatch.get_elapsed_time());
-    }
     if (attachment) {
       volume.route = **route;
       volume.attachment = *attachment;
@@ -232,21 +222,12 @@ Result<void> MountedVolumes::add_volume(Volume volume, const std::function<bool(
   Result<void> result = volume.describe_result(attach_volume(volume, is_cancelled));
   if (volume.attachment != nullptr) {
     renewal_thread_->add_attachment(*volume.attachment);
-    append_volume(std::move(volume));
+    volumes_.push_back(std::move(volume));
   }
   return result;
 }
 
-void MountedVolumes::append_volume(Volume volume) {
-  volume.statistics = std::exchange(pending_statistics_, {});
-  volume.statistics.mount_time += step_stopwatch_.restart_timing();
-  volumes_.push_back(std::move(volume));
-}
-
 Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_fault) {
-  const absl::Cleanup add_time = [&] {
-    volume.statistics.mount_time += step_stopwatch_.restart_timing();
-  };
   MountRequest& request = volume.request;
   if (request.outer_directory.empty()) {
     return prepare_directory(volume, is_volume_at_fault);
@@ -366,11 +347,11 @@ void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
   const VolumeRoute route{
       .name = "cache.local",
       .parameters = {.size_bytes = request.creation->size_bytes, .privacy = Privacy::kPrivate}};
-  append_volume({.request = std::move(request),
-                 .route = route,
-                 .attachment = std::make_shared<LocalVolume>(get_loop(), route),
-                 .cache = cache,
-                 .is_local = true});
+  volumes_.push_back({.request = std::move(request),
+                      .route = route,
+                      .attachment = std::make_shared<LocalVolume>(get_loop(), route),
+                      .cache = cache,
+                      .is_local = true});
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -388,7 +369,6 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
       std::ignore = volumes_.back().mount->discard();
       dynamic_cast<ClockedVolumeIo&>(*volumes_.back().attachment)
           .release_with_action(ReleaseAction::kRetire, [](const Result<void>& /*result*/) {});
-      pending_statistics_ = volumes_.back().get_statistics();
       volumes_.pop_back();
       add_local_cache(request, result.error());
       return {};
@@ -397,7 +377,6 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
       if (is_attached) {
         std::ignore = volumes_.back().mount->discard();
         std::ignore = release_volume(volumes_.back());
-        pending_statistics_ = volumes_.back().get_statistics();
         volumes_.pop_back();
       }
     } else if (!result && !is_attached && cache.may_run_without_clone(result.error())) {
@@ -449,26 +428,36 @@ void MountedVolumes::serve_until(const std::function<bool()>& condition) {
   }
 }
 
-MountStatistics MountedVolumes::Volume::get_statistics() const {
-  MountStatistics total = statistics;
-  total.add_traffic(*attachment);
-  return total;
+std::vector<JobVolume> MountedVolumes::list_volumes() const {
+  std::vector<JobVolume> volumes;
+  volumes.reserve(volumes_.size());
+  for (const Volume& volume : volumes_) {
+    if (!volume.request.is_private()) {
+      volumes.push_back(
+          {volume.route, volume.request.options.directory, volume.request.is_read_only});
+    }
+  }
+  return volumes;
 }
 
-std::vector<MountReport> MountedVolumes::list_reports() const {
-  std::vector<MountReport> reports;
-  reports.reserve(volumes_.size());
+std::vector<CacheResult> MountedVolumes::list_caches() const {
+  std::vector<CacheResult> caches;
   for (const Volume& volume : volumes_) {
-    reports.push_back(
-        {.directory = volume.request.options.directory,
-         .route = volume.route,
-         .is_read_only = volume.request.is_read_only,
-         .cache = volume.cache ? std::optional(volume.cache->get_result()) : std::nullopt,
-         .output = volume.output ? std::optional(volume.output->get_result()) : std::nullopt,
-         .statistics = volume.get_statistics(),
-         .job_time = final_job_time_.value_or(job_stopwatch_.get_elapsed_time())});
+    if (volume.cache) {
+      caches.push_back(volume.cache->get_result());
+    }
   }
-  return reports;
+  return caches;
+}
+
+std::vector<OutputResult> MountedVolumes::list_named_outputs() const {
+  std::vector<OutputResult> outputs;
+  for (const Volume& volume : volumes_) {
+    if (volume.output) {
+      outputs.push_back(volume.output->get_result());
+    }
+  }
+  return outputs;
 }
 
 const MountRequest* MountedVolumes::find_unmounted_request() const {

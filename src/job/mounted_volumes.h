@@ -12,9 +12,9 @@
 #include "base/signals.h"
 #include "job/directory_guard.h"
 #include "job/job_completion.h"
-#include "job/mount_report.h"
 #include "job/mount_request.h"
 #include "job/mount_table_watcher.h"
+#include "job/result_file.h"
 
 namespace ramvol {
 
@@ -44,8 +44,11 @@ class MountedVolumes {
 
   [[nodiscard]] std::vector<JobOutput> list_outputs() const;
   [[nodiscard]] bool has_pending_request() const;
-  // One for each request that has got a volume, or a local directory instead of a clone.
-  [[nodiscard]] std::vector<MountReport> list_reports() const;
+  [[nodiscard]] std::vector<JobVolume> list_volumes() const;
+  // One for each request of a cache that has got a clone.
+  [[nodiscard]] std::vector<CacheResult> list_caches() const;
+  // One for each request of an output that has got a volume.
+  [[nodiscard]] std::vector<OutputResult> list_named_outputs() const;
   [[nodiscard]] dev_t get_first_device() const { return volumes_.front().mount->get_device(); }
   [[nodiscard]] bool is_connected() const {
     return std::ranges::all_of(volumes_, &JobDirectory::is_connected, &Volume::mount);
@@ -72,7 +75,6 @@ class MountedVolumes {
     void cancel_seal();
     // Replaces the generated name of a private volume by its key or by the name of its output.
     [[nodiscard]] Result<void> describe_result(const Result<void>& result) const;
-    [[nodiscard]] MountStatistics get_statistics() const;
 
     MountRequest request;
     VolumeRoute route;
@@ -81,9 +83,8 @@ class MountedVolumes {
     std::optional<JobCache> cache;
     std::optional<NamedOutput> output;
     MountEntry mount_entry;
-    MountStatistics statistics;  // Without the traffic of the attachment.
-    bool is_local = false;       // The attachment is a LocalVolume.
-    bool is_sealed = false;      // By this process.
+    bool is_local = false;   // The attachment is a LocalVolume.
+    bool is_sealed = false;  // By this process.
     bool has_failed_job = false;
   };
 
@@ -99,7 +100,6 @@ class MountedVolumes {
   Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
   // Attaches `volume` and appends it to volumes_, unless that fails or is cancelled.
   Result<void> add_volume(Volume volume, const std::function<bool()>& is_cancelled);
-  void append_volume(Volume volume);
   Result<void> check_request(const MountRequest& request,
                              const std::function<bool()>& is_cancelled);
   // Sets `is_volume_at_fault` if the error is that the volume's contents cannot be read.
@@ -133,14 +133,6 @@ class MountedVolumes {
   DirectoryGuard directory_guard_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
-  Stopwatch job_stopwatch_;
-  // Set by unmount_all(), so that the warnings that it prints equal those of later reports.
-  std::optional<Duration> final_job_time_;
-  // The volumes are mounted and released in sequential steps. Each restarts this, and adds the time
-  // to the statistics of its volume.
-  Stopwatch step_stopwatch_;
-  // The waits since the last volume was added, also for clones that were given up.
-  MountStatistics pending_statistics_;
   bool has_cache_timed_out_ = false;  // The job's further caches then do not wait.
   bool has_cancellation_ = false;     // A signal has asked for termination.
   // Neither the seal of a named volume nor the publication of an output can be undone, so a

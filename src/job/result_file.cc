@@ -22,17 +22,30 @@ Result<ResultFile> ResultFile::prepare(const std::filesystem::path& path) {
 }
 
 Result<void> ResultFile::write_result(const JobResult& job, const Result<void>& outcome) const {
-  Json result = {
+  Json volumes = Json::array();
+  for (const auto& [route, directory, is_read_only] : job.volumes) {
+    volumes.push_back({{"name", route.name},
+                       {"directory", directory},
+                       {"read_only", is_read_only},
+                       {"created", route.is_created}});
+  }
+  Json caches = Json::array();
+  for (const CacheResult& cache : job.caches) {
+    caches.push_back({{"key", cache.key},
+                      {"restored_key", cache.restored_key ? Json(*cache.restored_key) : Json()},
+                      {"published", cache.is_published}});
+  }
+  Json outputs = Json::array();
+  for (const auto& [name, is_published] : job.outputs) {
+    outputs.push_back({{"name", name}, {"published", is_published ? Json(*is_published) : Json()}});
+  }
+  const Json result = {
       {"command_exit_code", job.command_exit_code ? Json(*job.command_exit_code) : Json()},
       {"error", outcome ? Json() : Json(get_error_name(outcome.error().code))},
       {"message", outcome ? Json() : Json(outcome.error().message)},
-      {"volumes", Json::array()},
-      {"caches", Json::array()},
-      {"outputs", Json::array()}};
-  for (const MountReport& mount : job.mounts) {
-    const char* array_name = mount.cache ? "caches" : mount.output ? "outputs" : "volumes";
-    result[array_name].push_back(convert_to_json(mount));
-  }
+      {"volumes", volumes},
+      {"caches", caches},
+      {"outputs", outputs}};
   return write_small_file(path_, format_json(result), 0644, ExistingFile::kReplace);
 }
 

@@ -6,14 +6,24 @@
 #include <optional>
 #include <vector>
 
+#include "job/job_cache.h"
 #include "job/mount_directory.h"
-#include "job/mount_report.h"
+#include "job/named_output.h"
+#include "wire/volume_route.h"
 
 namespace ramvol {
 
+struct JobVolume {
+  VolumeRoute route;
+  std::string directory;
+  bool is_read_only = false;
+};
+
 struct JobResult {
   std::optional<int> command_exit_code;  // Empty if the command did not run.
-  std::vector<MountReport> mounts;       // Those that were attached, and every output.
+  std::vector<JobVolume> volumes;        // Those that were attached.
+  std::vector<CacheResult> caches;
+  std::vector<OutputResult> outputs;  // All that were requested.
 };
 
 class ResultFile {

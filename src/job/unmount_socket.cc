@@ -25,8 +25,7 @@
 namespace ramvol {
 namespace {
 
-// The first message of a result has the ErrorCode or 0, and then the text of the error or of a
-// warning. The second has the MountReport as JSON. Release 0.3.0 sends and reads only the first.
+// A result is one message: the ErrorCode or 0, and then the text of the error or of a warning.
 constexpr std::size_t kMaxUnmountResultBytes = 4096;
 
 Result<dev_t> find_mount_device(const std::filesystem::path& directory) {
@@ -95,21 +94,8 @@ std::vector<FileDescriptor> connect_to_listeners(dev_t device, UnmountAction act
   return sockets;
 }
 
-// Returns null if the socket is closed without a valid report.
-Json receive_report(int socket) {
-  constexpr std::size_t kMaxReportBytes = 64 << 10;  // The directory alone can take 24 KiB.
-  pollfd descriptor{.fd = socket, .events = POLLIN};
-  while (poll(&descriptor, 1, /*timeout=*/-1) < 0 && errno == EINTR) {
-  }
-  std::string message(kMaxReportBytes, '\0');
-  message.resize(std::max<ssize_t>(recv(socket, message.data(), message.size(), 0), 0));
-  const Json report = Json::parse(message, /*cb=*/nullptr, /*allow_exceptions=*/false);
-  return report.is_object() ? report : Json();
-}
-
 // Returns nothing if every socket is closed without a result.
-std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& sockets,
-                                           Json& report) {
+std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& sockets) {
   std::vector<pollfd> descriptors;
   descriptors.reserve(sockets.size());
   for (const FileDescriptor& socket : sockets) {
@@ -124,7 +110,6 @@ std::optional<Result<void>> receive_result(const std::vector<FileDescriptor>& so
     std::array<char, kMaxUnmountResultBytes> message{};
     if (const ssize_t length = recv(ready->fd, message.data(), message.size(), 0); length > 0) {
       const std::string_view text(&message[1], length - 1);
-      report = receive_report(ready->fd);
       if (message[0] != 0) {
         return make_error(static_cast<ErrorCode>(message[0]), "{}", text);
       }
@@ -164,27 +149,23 @@ bool UnmountListener::accept_request(bool is_mount_connected) {
   return true;
 }
 
-bool UnmountListener::confirm_request() {
+bool UnmountListener::has_waiting_requester() const {
   return std::ranges::any_of(connections_, [](const FileDescriptor& connection) {
     pollfd descriptor{.fd = connection.get()};  // poll() always reports POLLHUP.
     return poll(&descriptor, 1, /*timeout=*/0) == 0;
   });
 }
 
-void UnmountListener::send_result(const Result<void>& result, const std::string& warning,
-                                  const Json& report) {
+void UnmountListener::send_result(const Result<void>& result, const std::string& warning) {
   const std::string message = result
                                   ? std::string(1, 0) + warning
                                   : static_cast<char>(result.error().code) + result.error().message;
   for (const FileDescriptor& connection : std::exchange(connections_, {})) {
-    for (const std::string& part : {message, format_json(report)}) {
-      send(connection.get(), part.data(), part.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-    }
+    send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 }
 
-Result<void> request_unmount(const std::filesystem::path& directory, UnmountAction action,
-                             Json& report) {
+Result<void> request_unmount(const std::filesystem::path& directory, UnmountAction action) {
   // Keeps the kernel from giving the device number to a later mount meanwhile.
   const FileDescriptor reference(open(directory.c_str(), O_PATH | O_CLOEXEC));
   const Result<dev_t> device = find_mount_device(directory);
@@ -201,7 +182,7 @@ Result<void> request_unmount(const std::filesystem::path& directory, UnmountActi
   // A mount listens before it answers its first request.
   if (!is_dead_mount(directory)) {
     if (std::optional<Result<void>> result =
-            receive_result(connect_to_listeners(*device, action, *options), report)) {
+            receive_result(connect_to_listeners(*device, action, *options))) {
       return std::move(*result);
     }
     if (!is_dead_mount(directory)) {

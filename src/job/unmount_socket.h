@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "job/request_listener.h"
+#include "ramvol/error.h"
 
 namespace ramvol {
 
@@ -22,18 +22,20 @@ enum class UnmountAction : std::uint8_t {
   kPublish,  // Only the mount of a private directory listens for it.
 };
 
-class UnmountListener final : public RequestListener {
+class UnmountListener {
  public:
   // `device` is that of this process's mount, which may already have left its directory.
   static Result<UnmountListener> create(dev_t device, UnmountAction action);
 
-  [[nodiscard]] int get_descriptor() const override { return listener_.get(); }
-  // Only root and this user are authorized.
-  bool accept_request(bool is_mount_connected) override;
-  [[nodiscard]] pid_t get_requester_pid() const override { return requester_pid_; }
-  bool confirm_request() override;
-  void send_result(const Result<void>& result, const std::string& warning,
-                   const Json& report) override;
+  [[nodiscard]] int get_descriptor() const { return listener_.get(); }
+  // Returns whether a request of root or of this user was waiting, and is for this mount.
+  bool accept_request(bool is_mount_connected);
+  // Returns the process of the latest accepted request, or 0 if it is outside this PID namespace.
+  [[nodiscard]] pid_t get_requester_pid() const { return requester_pid_; }
+  // Returns whether the process of any accepted request still waits for its result.
+  [[nodiscard]] bool has_waiting_requester() const;
+  // Answers and closes all accepted requests. After a success their processes print `warning`.
+  void send_result(const Result<void>& result, const std::string& warning = "");
 
  private:
   FileDescriptor listener_;
@@ -42,9 +44,7 @@ class UnmountListener final : public RequestListener {
 };
 
 // Ends the mount on `directory`, and returns the result of its process. Removes a mount whose
-// process has died, which is kUnknownOutcome if it was writable. Sets `report`, also
-// with an error, if the process has sent one. That of release 0.3.0 does not.
-Result<void> request_unmount(const std::filesystem::path& directory, UnmountAction action,
-                             Json& report);
+// process has died, which is kUnknownOutcome if it was writable.
+Result<void> request_unmount(const std::filesystem::path& directory, UnmountAction action);
 
 }  // namespace ramvol

@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "base/terminal_text.h"
 #include "job/mounted_volumes.h"
 
 namespace ramvol {
@@ -134,11 +133,6 @@ Result<void> MountedVolumes::publish_volume(Volume& volume) {
 // Each step can take seconds, during which the job can be cancelled, so a review precedes each.
 Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   Result<void> result;
-  const auto record_step = [&](Volume& volume, const Result<void>& step_result) {
-    result = combine_results(result, volume.describe_result(step_result));
-    volume.statistics.publish_time += step_stopwatch_.restart_timing();
-  };
-  step_stopwatch_.restart_timing();
   std::vector<Volume*> inner_to_outer;
   std::ranges::transform(volumes_, std::back_inserter(inner_to_outer),
                          [](Volume& volume) { return &volume; });
@@ -147,7 +141,7 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
   });
   for (Volume* volume : inner_to_outer) {
     review_outputs(completion, result);
-    record_step(*volume, stop_mount(*volume));
+    result = combine_results(result, volume->describe_result(stop_mount(*volume)));
   }
   // A private volume can still be deleted after its seal. So if one cannot be sealed, no volume of
   // --seal is, and if one of those cannot, nothing is published.
@@ -156,22 +150,14 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
       if (volume.request.is_private() == is_private) {
         review_outputs(completion, result);
         is_committing_ |= !is_private && volume.request.seals_volume();
-        record_step(volume, release_volume(volume));
+        result = combine_results(result, volume.describe_result(release_volume(volume)));
       }
     }
   }
   // The outputs are first, so no cache is published by a job that fails here.
   for (Volume& volume : volumes_) {
     review_outputs(completion, result);
-    const Stopwatch root_stopwatch;
-    record_step(volume, publish_volume(volume));
-    volume.statistics.add_wait(root_stopwatch.get_elapsed_time());
-  }
-  final_job_time_ = job_stopwatch_.get_elapsed_time();
-  for (const MountReport& report : list_reports()) {
-    if (const std::optional<std::string> warning = describe_stall(report)) {
-      print_warning(*warning);
-    }
+    result = combine_results(result, volume.describe_result(publish_volume(volume)));
   }
   return result;
 }

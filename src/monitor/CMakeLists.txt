@@ -2,10 +2,7 @@
 # version 0.18 on. Version 0.11 has no public interface that limits the size and time of a request.
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib>=0.11.4 cpp-httplib<0.18)
 
-find_package(nlohmann_json REQUIRED)
-
-ramvol_add_library(monitor ramvol_root_client PkgConfig::httplib Threads::Threads
-                   nlohmann_json::nlohmann_json)
+ramvol_add_library(monitor ramvol_root_client PkgConfig::httplib Threads::Threads)
 
 # http_server.cc includes each file of the page as a string literal.
 foreach(name status.html status.css status.js)

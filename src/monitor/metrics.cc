@@ -110,13 +110,6 @@ void add_cluster_gauges(MetricWriter& writer, const control::ClusterStatus& stat
                    status.upgrade().upgraded_count());
 }
 
-void add_restore_samples(MetricWriter& writer, const std::string& label_prefix,
-                         const control::TenantSummary& tenant) {
-  writer.add_sample(label_prefix + R"(result="hit")", tenant.cache_hit_count());
-  writer.add_sample(label_prefix + R"(result="fallback")", tenant.cache_fallback_count());
-  writer.add_sample(label_prefix + R"(result="miss")", tenant.cache_miss_count());
-}
-
 // Only the largest tenants and keys have samples, so the output does not grow with their number.
 void add_tenant_metrics(MetricWriter& writer, const control::TenantStatus& status) {
   writer.add_gauge("tenants", "Tenants, with the default one.", status.tenant_count());
@@ -126,8 +119,6 @@ void add_tenant_metrics(MetricWriter& writer, const control::TenantStatus& statu
                    status.total().cache_bytes());
   writer.add_gauge("cache_evictions_total", "Evicted cache keys of all tenants.",
                    status.total().eviction_count());
-  writer.start_metric("cache_restores_total", "Clones of caches, by the key that had a version.");
-  add_restore_samples(writer, "", status.total());
   const auto add_metric = [&](std::string_view name, std::string_view help, auto get_value) {
     writer.start_metric(name, help);
     for (const control::TenantSummary& tenant : status.largest_tenants()) {
@@ -143,10 +134,6 @@ void add_tenant_metrics(MetricWriter& writer, const control::TenantStatus& statu
   add_metric("tenant_cache_keys", "Cache keys of the tenant.", &TenantSummary::key_count);
   add_metric("tenant_cache_evictions_total", "Evicted cache keys of the tenant.",
              &TenantSummary::eviction_count);
-  writer.start_metric("tenant_cache_restores_total", "Clones of the tenant's caches.");
-  for (const TenantSummary& tenant : status.largest_tenants()) {
-    add_restore_samples(writer, format_label("tenant", tenant.name()) + ",", tenant);
-  }
   writer.start_metric("tenant_quota_bytes", "The quota, unless it is unlimited.");
   for (const TenantSummary& tenant : status.largest_tenants()) {
     if (tenant.has_quota_bytes()) {

@@ -15,7 +15,6 @@ from harness.leftovers import list_accounting_errors, list_unreferenced_names
 SECOND = 1_000_000_000
 MIB = 1 << 20
 SKIP_WARNING = "warning: cache key=main is skipped"
-STALL_WARNING = "warning: cache key=main has stalled for 1.1s of the job's 2s, because ...\n"
 LOCAL_WARNING = "warning: key=main is an empty local directory in this job"
 DELETION_WARNING = (
     "warning: key=main may still have its previous version: not_found: cache key=main was deleted "
@@ -57,8 +56,6 @@ CASES = [
     (None, [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 190, 199)]),
     (None, [make_job(2, 1, False, exit_code=5), make_job(3, 1)], [LONG_PAUSE]),
     (None, [REFUSED_JOB, make_deletion(2.2), make_job(3)], []),
-    (None, [make_job(2, 1, stderr=STALL_WARNING)], [make_event("fault", 200, 250)]),
-    (None, [{**REFUSED_JOB, "stderr": DELETION_WARNING + STALL_WARNING}, make_deletion(2.2)], []),
     (None, [make_job(2, None, False, stderr=LOCAL_WARNING), make_job(3, 1)], [OUTAGE]),
     ("unexplained_error", [make_job(2, None, False, stderr=LOCAL_WARNING)], []),
     ("wrong_result", [make_job(2, stderr=LOCAL_WARNING)], [OUTAGE]),
@@ -86,7 +83,7 @@ CASES = [
     ),
     ("wrong_result", [make_job(2, 1, command_code=42, exit_code=42)], []),
     ("wrong_result", [make_job(2, 1, False)], []),
-    ("wrong_result", [make_job(2, 1, False, stderr=STALL_WARNING)], [make_event("outage", 0, 300)]),
+    ("wrong_result", [make_job(2, 1, False)], [make_event("outage", 0, 300)]),
     ("wrong_result", [make_job(2, 1, False)], [LONG_PAUSE]),
     ("unexplained_error", [make_job(2, 1, False, exit_code=6)], [make_event("fault", 200, 250)]),
     ("unexplained_error", [make_job(2, 1, False, exit_code=7)], [make_event("outage", 200, 250)]),

@@ -20,7 +20,6 @@ from harness.mappings import map_without_descriptor
 from harness.private_mounts import NOBODY, mount_privately
 from harness.processes import pause_processes
 from harness.programs import run_command
-from harness.result_file import read_job_log
 from harness.system_calls import KERNEL_VERSION
 from harness.waiting import wait_until
 
@@ -186,7 +185,7 @@ def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
     for path in map_paths:
         path.write_text("0 0 65536")
     job.communicate(b"\n", timeout=30)
-    assert read_job_log(log_path) == "mode=666\n"
+    assert log_path.read_text() == "mode=666\n"
 
 
 @requires_root

@@ -13,7 +13,7 @@ MACHINE_COUNT = 10
 
 def make_round(name, start_time, seconds, reader_exit_code=0):
     """Its one job mounts after 1 s, and each other event follows at `seconds`."""
-    common = {"cpu_seconds": 3, "tool_cpu_seconds": 2, "stall_seconds": 0, "message": "wrong\n",
+    common = {"cpu_seconds": 3, "tool_cpu_seconds": 2, "message": "wrong\n",
               "launch": start_time, "mount": start_time + 1,
               **dict.fromkeys(("tools", "unmount", "exit"), start_time + seconds)}
     return {"name": name, "node_count": MACHINE_COUNT, "start_time": start_time,

@@ -197,51 +197,6 @@ def test_log_has_one_line_for_a_state_change_or_attach_and_none_for_reads_and_wr
     assert len([line for line in read_lines() if line.endswith("node=node-4 is draining")]) == 1
 
 
-def restore_caches(cluster, tenant):
-    """Cause one miss, two hits and three fallbacks."""
-    directory = cluster.make_path("cache")
-    for keys in ["main"] * 3 + ["a,main", "b,main", "c,ma*"]:
-        cluster.run("run", "--tenant", tenant, "--size", "8MiB", "--cache", f"{keys}:{directory}",
-                    "--", "touch", directory / "file")
-
-
-def test_cache_restores_are_counted_for_each_tenant(start_cluster):
-    cluster = start_cluster(3)
-    for name in ("red", "blue"):
-        cluster.run("tenant", "create", name, "--quota", "1GiB")
-    cluster.create_volume("no-cache", "--tenant", "blue")
-    restore_caches(cluster, "red")
-
-    metrics = Monitor(cluster).get_metrics()
-
-    for result, expected_count in {"miss": 1, "hit": 2, "fallback": 3}.items():
-        assert metrics[f'ramvol_cache_restores_total{{result="{result}"}}'] == expected_count
-        series = f'ramvol_tenant_cache_restores_total{{{{tenant="{{}}",result="{result}"}}}}'
-        assert metrics[series.format("red")] == expected_count
-        assert metrics[series.format("blue")] == 0
-
-
-@needs_chromium
-def test_page_shows_hit_rates_throughput_and_latency(start_cluster, tmp_path):
-    cluster = start_cluster(3)
-    cluster.run("tenant", "create", "red", "--quota", "1GiB")
-    monitor = Monitor(cluster)
-    restore_caches(cluster, "red")
-
-    def read_activity():
-        return json.loads(monitor.send_request("/status.json")[1])["activity"] or {}
-
-    wait_until(lambda: read_activity().get("cache_fallback_count") == 3, "it polled the restores")
-    wait_until(lambda: read_activity()["median_write_latency"], "a node reported its writes")
-    page = render_page(monitor, tmp_path).replace("&nbsp;", " ")
-
-    assert "83% of 6 restores under this root leader; 50% from a fallback key" in page
-    assert re.search(r"<td>red</td>.*<td>6</td><td>83%</td>", page)
-    assert '<h3>Cache hit rate</h3><p class="value">83%</p><p>6 restores</p>' in page
-    assert re.search(r'<h3>Writes</h3><p class="value">[1-9][\d.]* \w*B/s</p>', page)
-    assert re.search(r'<h3>Median write latency</h3><p class="value">\S+ \d+ \w*s</p>', page)
-
-
 @needs_chromium
 def test_page_shows_the_largest_tenants_and_keys(cluster, tmp_path):
     cluster.run("tenant", "create", "red", "--quota", "1GiB")

@@ -1,7 +1,6 @@
 """`ramvol mount --cache`, `mount --output` and `unmount --publish`, for jobs with several steps."""
 
 import contextlib
-import json
 import mmap
 import os
 import subprocess
@@ -55,26 +54,6 @@ def test_only_unmount_with_publish_publishes_a_cache(cluster):
     assert read_files(cluster, "--cache", "branch", "no-save") == "first second"
 
 
-def test_steps_report_the_restored_key_and_the_publication(cluster):
-    directory = cluster.make_path("cache")
-
-    def run_step(keys, text, *unmount_options):
-        start = cluster.run_json("mount", "--cache", keys, directory, "--size", "8MiB", "--detach")
-        try:
-            if text:
-                (directory / "a").write_text(text)
-        finally:
-            end = cluster.run_json("unmount", directory, *unmount_options)
-        assert start["key"] == end["key"] == keys.split(",")[0] and not start["published"]
-        assert start["restored_key"] == end["restored_key"]
-        return end["restored_key"], end["published"]
-
-    assert run_step("main", "first", "--publish") == (None, True)
-    assert run_step("branch,main", "discarded") == ("main", False)
-    assert run_step("branch,ma*", "second", "--publish") == ("main", True)
-    assert run_step("branch,main", None, "--publish") == ("branch", False)
-
-
 def test_unmount_reports_a_publication_that_is_refused(cluster):
     with contextlib.ExitStack() as exit_stack:
         cache, first, second = (
@@ -85,10 +64,8 @@ def test_unmount_reports_a_publication_that_is_refused(cluster):
             (directory / "a").write_text(directory.name)
         cluster.run("cache", "delete", "name", check=False)
         assert b"warning: key=name" in cluster.run("unmount", cache, "--publish").stderr
-        assert cluster.run_json("unmount", second, "--publish")["published"]
-        result = cluster.run("unmount", first, "--publish", "--json", check=False)
-        assert_error(result, "already_exists")
-        assert json.loads(result.stdout)["published"] is False
+        cluster.run("unmount", second, "--publish")
+        assert_error(cluster.run("unmount", first, "--publish", check=False), "already_exists")
     assert read_files(cluster, "--volume", "name", "ro") == second.name
     with mount_private_directory(cluster, "--output", "name", "--replace") as directory:
         (directory / "a").write_text("replacement")

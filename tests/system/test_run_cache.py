@@ -1,5 +1,6 @@
 """`ramvol run --cache`: what a job restores, when it publishes, and what it leaves behind."""
 
+import json
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,6 @@ import pytest
 from harness.guest import EMULATION_FACTOR, requires_native_speed
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, assert_error, run_command
-from harness.result_file import read_job_log, read_mounts
 from harness.waiting import wait_until
 
 
@@ -26,7 +26,7 @@ def run_script(cluster, keys, script, *options, suffix=""):
         "--cache", f"{keys}:{directory}{suffix}", "--", "sh", "-ec", f"cd $0; {script}", directory,
         check=False,
     )
-    return result, next(iter(read_mounts(result_path, "caches")), None)
+    return result, next(iter(json.loads(result_path.read_text())["caches"]), None)
 
 
 def read_cache(cluster, key):
@@ -85,7 +85,7 @@ def test_concurrent_jobs_are_isolated_and_the_last_publisher_wins(cluster):
     for name in ("three", "one", "two"):
         process, log_path, _ = jobs[name]
         assert finish_job(process) == 0
-        assert read_job_log(log_path).split() == ["started", "base", name]
+        assert log_path.read_text().split() == ["started", "base", name]
         assert read_cache(cluster, "main") == ["base", name]
     wait_until(lambda: len(list_volumes(cluster)) == 2, "only a version and its layer remained")
 

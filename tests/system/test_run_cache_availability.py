@@ -1,10 +1,10 @@
 """A cache never blocks a job, and a prefix selects only a version that the job can trust."""
 
 
+import json
 import pytest
 
 from harness.programs import EXIT_CODES
-from harness.result_file import read_mounts
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def run_script(cluster, keys, script, mount_options="size=8MiB", *options):
         "--", "sh", "-ec", f"cd $0; {script}", directory, check=False,
     )
     assert not directory.exists() or list(directory.iterdir()) == []
-    return result, next(iter(read_mounts(result_path, "caches")), None)
+    return result, next(iter(json.loads(result_path.read_text())["caches"]), None)
 
 
 def test_job_without_a_root_quorum_runs_on_an_empty_directory(cluster):

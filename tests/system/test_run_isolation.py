@@ -11,7 +11,6 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
-from harness.result_file import omit_stall_warnings
 from harness.waiting import assert_duration_below, wait_until
 
 
@@ -48,7 +47,7 @@ def test_successor_of_a_killed_rm_job_gets_a_new_volume(cluster, tmp_path):
     kill_processes([start_job(cluster, "job", tmp_path, "--rm")])
     first_id = cluster.get_volume_info("job")["volume_id"]
     result = run_job(cluster, "job", tmp_path, "echo data > $0/file", "--wait=60s", "--ttl=1h")
-    assert (result.returncode, omit_stall_warnings(result.stderr.decode())) == (0, "")
+    assert (result.returncode, result.stderr.decode()) == (0, "")
     info = cluster.get_volume_info("job")
     assert info["ttl_seconds"] == 3600 and info["volume_id"] != first_id
 

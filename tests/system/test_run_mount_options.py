@@ -12,7 +12,6 @@ import pytest
 
 from harness.files import get_kernel_version
 from harness.programs import assert_error, run_command
-from harness.result_file import read_job_log, read_mounts
 from harness.system_calls import AT_FDCWD, LIBC
 from harness.waiting import wait_until
 
@@ -73,7 +72,7 @@ def test_reader_waits_for_its_volume_only_with_wait(cluster, tmp_path):
     )
     wait_until((tmp_path / "input").exists, "the reader has started")
     run_script(cluster, tmp_path, "echo text > out/file", "--output", f"artifact:{tmp_path}/out")
-    assert (reader.wait(30), read_job_log(log_path)) == (0, "text\n")
+    assert (reader.wait(30), log_path.read_text()) == (0, "text\n")
 
 
 @needs_root
@@ -126,7 +125,8 @@ def test_job_fails_if_its_nested_mount_is_moved(cluster, tmp_path):
     )
     report = json.loads(result_path.read_text())
     assert result.returncode != 0 and report["command_exit_code"] == 0
-    assert read_mounts(result_path, "outputs") == [{"name": "artifact", "published": False}]
+    outputs = json.loads(result_path.read_text())["outputs"]
+    assert outputs == [{"name": "artifact", "published": False}]
 
 
 def can_resolve_from_cache(path):

@@ -14,7 +14,6 @@ from harness.files import requires_root
 from harness.front_ends import is_mounted
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
-from harness.result_file import omit_stall_warnings
 from harness.waiting import wait_until
 from test_run_isolation import finish_job, make_arguments, run_job, start_job
 
@@ -37,7 +36,7 @@ def test_retry_removes_the_nested_mounts_of_a_killed_job(cluster, tmp_path):
         kill_processes([job])
         wait_for_exit(descendants)
         result = run_job(cluster, "second", tmp_path, "true", "--wait=10s")
-        assert (result.returncode, omit_stall_warnings(result.stderr.decode())) == (0, "")
+        assert (result.returncode, result.stderr.decode()) == (0, "")
         assert not is_mounted(tmp_path)
     finally:
         run_command("fusermount3", "-u", "-z", tmp_path, check=False)
@@ -47,7 +46,7 @@ def test_retry_removes_the_nested_mounts_of_a_killed_job(cluster, tmp_path):
 def test_command_may_mount_inside_its_job_from_a_pid_namespace(cluster, tmp_path):
     script = f"unshare --pid --fork {format_inner_run(cluster)} true"
     result = run_job(cluster, "outer", tmp_path, script)
-    assert (result.returncode, omit_stall_warnings(result.stderr.decode())) == (0, "")
+    assert (result.returncode, result.stderr.decode()) == (0, "")
 
 
 @requires_root

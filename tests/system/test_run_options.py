@@ -6,7 +6,6 @@ import pytest
 
 from harness.files import requires_root
 from harness.programs import assert_error
-from harness.result_file import omit_stall_warnings
 
 
 @pytest.fixture
@@ -42,9 +41,7 @@ def test_result_file_tells_the_exit_code_from_an_error(cluster, tmp_path):
     script = f"test -e {path} || exit 5"
     assert run_script(cluster, script, "--size", "1MiB", "--result-file", path).returncode == 5
     volume = {"name": "job", "directory": f"{cluster.directory}/work", "read_only": False}
-    result = json.loads(path.read_text())
-    del result["volumes"][0]["statistics"], result["volumes"][0]["stall_warning"]
-    assert result == {
+    assert json.loads(path.read_text()) == {
         "command_exit_code": 5,
         "error": None,
         "message": None,
@@ -60,7 +57,7 @@ def test_result_file_tells_the_exit_code_from_an_error(cluster, tmp_path):
 def test_existing_volume_with_other_parameters_gives_a_warning(cluster):
     cluster.create_volume("job", "--ttl", "1h", size="2MiB")
     for options in ([], ["--size", "2MiB", "--ttl", "60m"], ["--no-create"]):
-        assert omit_stall_warnings(run_script(cluster, "true", *options).stderr.decode()) == ""
+        assert run_script(cluster, "true", *options).stderr == b""
     assert b"size=2 MiB" in run_script(cluster, "true", "--size", "4MiB").stderr
     assert b"ttl=1h" in run_script(cluster, "true", "--ttl", "2h").stderr
 

@@ -12,7 +12,6 @@ import pytest
 from harness.front_ends import mount_volume
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES, assert_error, run_command
-from harness.result_file import read_mounts
 from harness.waiting import wait_until
 
 
@@ -100,7 +99,7 @@ def test_failed_job_leaves_nothing_and_an_existing_name_fails_before_the_command
             "--", "sh", "-c", f"cd $0; {script}", directory, check=False,
         )
         report = json.loads(result_path.read_text())
-        return result.returncode, report["command_exit_code"], read_mounts(result_path, "outputs")
+        return result.returncode, report["command_exit_code"], report["outputs"]
 
     unpublished = [{"name": "artifact", "published": False}]
     assert run_script("echo lost > a; exit 17") == (17, 17, unpublished)

@@ -10,7 +10,6 @@ import pytest
 
 from harness.processes import is_alive, pause_processes, send_signal, wait_for_exit
 from harness.programs import EXIT_CODES, run_command
-from harness.result_file import read_job_log
 from harness.waiting import wait_until
 
 # After a line of input, it prints what the kernel answers without a request.
@@ -60,7 +59,7 @@ def test_command_waits_for_its_paused_reader(writer, job, is_watchdog_paused):
         change_file(writer)
         wait_until(lambda: is_stopped(command), "the command was stopped", timeout=5)
         process.stdin.close()
-    assert (process.wait(30), read_job_log(log_path).splitlines()[-2:]) == (
+    assert (process.wait(30), log_path.read_text().splitlines()[-2:]) == (
         0, ["size 8", "page b'new'"]
     )
 
@@ -110,7 +109,7 @@ def test_job_survives_a_pause_with_its_supervisor_if_nothing_is_written(job, doe
             time.sleep(0.5)
     time.sleep(1)
     process.stdin.close()
-    assert (process.wait(30), read_job_log(log_path).splitlines()[-1]) == (0, "page b'old'")
+    assert (process.wait(30), log_path.read_text().splitlines()[-1]) == (0, "page b'old'")
 
 
 def test_command_is_killed_with_its_reader(job):
@@ -125,7 +124,7 @@ def test_command_survives_an_outage_that_ends_the_lease_of_a_running_reader(clus
         time.sleep(3)
     change_file(writer)
     process.communicate(b"\n", timeout=30)
-    assert (process.returncode, read_job_log(log_path).splitlines()[-2:]) == (
+    assert (process.returncode, log_path.read_text().splitlines()[-2:]) == (
         0, ["size 8", "page b'new'"]
     )
 
@@ -142,4 +141,4 @@ def test_command_without_an_open_file_survives_a_pause(cluster, writer, tmp_path
         change_file(writer)
         time.sleep(2)
     process.communicate(b"\n", timeout=30)
-    assert (process.returncode, read_job_log(log_path)) == (0, "oldnew data")
+    assert (process.returncode, log_path.read_text()) == (0, "oldnew data")

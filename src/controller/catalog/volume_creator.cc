@@ -364,10 +364,6 @@ void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
     } else if (is_created || accepts_existing) {
       control::Route route = context_.make_route(volume);
       route.set_is_created(is_created);
-      if (is_created && !waiter.request.source().cache_keys().empty() &&
-          waiter.request.source().job_kind() != control::JOB_NONE) {
-        state_.get_tenants().count_cache_restore(volume);
-      }
       describe_restoration(state_, waiter.request.source(), volume, context_.runtime.get_time(),
                            route);
       if (waiter.lacks_space_for_version && !route.has_restored_key()) {

@@ -83,15 +83,6 @@ void TenantTable::account_volume(const Volume& volume, int sign) {
   }
 }
 
-void TenantTable::count_cache_restore(const Volume& clone) {
-  const auto counter = !clone.lineage.has_restored_key_index() ? &CacheRestoreCounts::miss_count
-                       : clone.lineage.restored_key_index() == 0
-                           ? &CacheRestoreCounts::hit_count
-                           : &CacheRestoreCounts::fallback_count;
-  ++(total_restore_counts_.*counter);
-  ++(tenants_.at(clone.get_tenant_id()).restore_counts.*counter);
-}
-
 Tenant& TenantTable::update_tenant(TenantId tenant_id, absl::FunctionRef<void(Tenant&)> change) {
   const auto [entry, is_new] = tenants_.try_emplace(tenant_id);
   Tenant& tenant = entry->second;

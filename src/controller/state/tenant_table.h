@@ -21,18 +21,10 @@ struct TenantUsage {
   std::uint64_t volume_count = 0;
 };
 
-// The clones of caches that this root leader has created. They are not replicated.
-struct CacheRestoreCounts {
-  std::uint64_t hit_count = 0;       // Of the job's first key.
-  std::uint64_t fallback_count = 0;  // Of another key.
-  std::uint64_t miss_count = 0;      // Empty.
-};
-
 struct Tenant {
   control::TenantRecord record;
   RecordLocation location;
   TenantUsage usage;
-  CacheRestoreCounts restore_counts;
   // Deleted volumes from before a recovery of the root, to which nothing known refers. The
   // collection keeps them, so they are the first to be evicted.
   std::set<VolumeId> unreferenced_layer_ids;
@@ -78,12 +70,6 @@ class TenantTable {
 
   [[nodiscard]] const TenantUsage& get_total_usage() const { return total_usage_; }
   [[nodiscard]] std::uint64_t get_total_eviction_count() const { return total_eviction_count_; }
-  [[nodiscard]] const CacheRestoreCounts& get_total_restore_counts() const {
-    return total_restore_counts_;
-  }
-
-  // Counts `clone`, which a job has got for its cache keys.
-  void count_cache_restore(const Volume& clone);
 
   // The volume stays in Tenant::unreferenced_layer_ids until its record changes.
   void add_unreferenced_layer(const Volume& volume) {
@@ -105,7 +91,6 @@ class TenantTable {
   UsageIndex cache_holders_;
   TenantUsage total_usage_;
   std::uint64_t total_eviction_count_ = 0;
-  CacheRestoreCounts total_restore_counts_;
 };
 
 }  // namespace ramvol

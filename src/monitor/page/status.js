@@ -55,64 +55,6 @@ function formatSize(bytes) {
   return `${Number((bytes / 1024 ** exponent).toFixed(1))}\u00a0${units[exponent]}`;
 }
 
-function formatPercent(part, total) {
-  return total === 0 ? '\u2013' : `${Math.floor(100 * part / total)}%`;
-}
-
-function formatCount(count) {
-  return count.toLocaleString('en', {maximumFractionDigits: count < 10 ? 1 : 0});
-}
-
-function formatSeconds(seconds) {
-  const [factor, unit] = seconds >= 1 ? [1, 's'] : seconds >= 1e-3 ? [1e3, 'ms'] : [1e6, '\u00b5s'];
-  return `${Math.round(seconds * factor)}\u00a0${unit}`;
-}
-
-// The nodes report only the bucket of a latency.
-function formatLatency(bucket) {
-  if (bucket === null) {
-    return '\u2013';
-  }
-  return bucket.max_seconds === null ? `>\u00a0${formatSeconds(bucket.min_seconds)}` :
-                                       `\u2264\u00a0${formatSeconds(bucket.max_seconds)}`;
-}
-
-// Returns the share of the jobs that have restored any key, and their number.
-function getHitRate(counts) {
-  const {cache_hit_count: hits, cache_fallback_count: fallbacks, cache_miss_count: misses} = counts;
-  const restoreCount = hits + fallbacks + misses;
-  return {percent: formatPercent(hits + fallbacks, restoreCount), restoreCount};
-}
-
-function showActivity(activity) {
-  document.getElementById('activity').hidden = activity === null;
-  if (activity === null) {
-    return;
-  }
-  const describeThroughput = (bytes, count) => [
-    `${formatSize(Math.round(bytes / activity.seconds))}/s`,
-    `${formatCount(count / activity.seconds)} requests/s`,
-  ];
-  const chunkCount = activity.node_cache_hit_count + activity.node_cache_miss_count;
-  const {percent, restoreCount} = getHitRate(activity);
-  const tiles = [
-    ['Writes', ...describeThroughput(activity.written_bytes, activity.write_count)],
-    ['Reads', ...describeThroughput(activity.read_bytes, activity.read_count)],
-    ['Median write latency', formatLatency(activity.median_write_latency),
-     activity.p99_write_latency ? `p99 ${formatLatency(activity.p99_write_latency)}` : 'No writes'],
-    ['Cache hit rate', percent, `${formatCount(restoreCount)} restores`],
-    ['Node cache hit rate', formatPercent(activity.node_cache_hit_count, chunkCount),
-     `${formatCount(chunkCount)} chunks`],
-    ['Elections', formatCount(activity.election_count), 'Each can stall a job'],
-  ];
-  replaceContent('activity-title', [`Last ${Math.max(Math.round(activity.seconds), 1)} s`]);
-  replaceContent('tiles', tiles.map(([title, value, detail]) => createElement('div', [
-    createElement('h3', [title]),
-    createElement('p', [value], {className: 'value'}),
-    createElement('p', [detail]),
-  ])));
-}
-
 // Hides the section if `rows` is empty.
 function showTable(sectionId, bodyId, rows) {
   document.getElementById(sectionId).hidden = rows.length === 0;
@@ -136,8 +78,6 @@ function showTenants({tenant_count: tenantCount, largest_tenants: tenants, large
     tenant.volume_count,
     tenant.key_count,
     tenant.eviction_count,
-    getHitRate(tenant).restoreCount,
-    getHitRate(tenant).percent,
   ]));
   showTable('keys', 'key-rows',
       keys.map(({key, tenant, reserved_bytes: bytes}) => [key, tenant, formatSize(bytes)]));
@@ -149,7 +89,7 @@ function showProblems(title, problems) {
   replaceContent('problems', problems.map((problem) => createElement('li', [problem])));
 }
 
-function showReport({error, problems, summary, status, activity, nodes}) {
+function showReport({error, problems, summary, status, nodes}) {
   const cluster = document.getElementById('cluster');
   cluster.className = error ? 'stale' : '';
   if (error) {
@@ -159,7 +99,6 @@ function showReport({error, problems, summary, status, activity, nodes}) {
   cluster.hidden = false;
   showProblems(problems.length === 0 ? 'Healthy' : 'Needs attention', problems);
   replaceContent('summary', createSummary(summary, status));
-  showActivity(activity);
   replaceContent('domains', createDomains(nodes));
   showTable('unhealthy', 'volumes', status.unhealthy_volumes.map(
       (volume) => [describeVolume(volume), volume.tenant, volume.state, volume.reason ?? '']));

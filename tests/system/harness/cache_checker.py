@@ -14,7 +14,6 @@ from typing import Any
 
 from harness.cache_job import IO_ERROR_EXIT_CODE
 from harness.programs import EXIT_CODES
-from harness.result_file import omit_stall_warnings
 
 CacheRecord = dict[str, Any]
 
@@ -184,7 +183,7 @@ class CacheChecker:
 
     def _is_refused_for_deletion(self, job: CacheRecord) -> bool:
         """Return whether the job's only message names a key whose deletion overlaps the job."""
-        match = DELETION_WARNING_PATTERN.fullmatch(omit_stall_warnings(job["stderr"]))
+        match = DELETION_WARNING_PATTERN.fullmatch(job["stderr"])
         return match is not None and any(
             deletion["keys"][0] == match[1]
             and deletion["invoke_time"] <= job["completion_time"]
@@ -242,7 +241,7 @@ class CacheChecker:
         reason = self._find_reason_not_to_publish(job)
         is_published = bool(result and result["published"])
         self.counts[f"cache.job.{'published' if is_published else reason or 'not_saved'}"] += 1
-        has_warning = "warning:" in omit_stall_warnings(job["stderr"])
+        has_warning = "warning:" in job["stderr"]
         if is_published and (reason or exit_code != 0):
             self._add_violation("wrong_result", job, f"the job published, but has {reason=}")
         elif exit_code == 0 and (job.get("command_code") != 0 or reason == "lapsed"):

@@ -26,7 +26,7 @@ class OutputWorkload:
         size = random.choice(["8MiB", "256MiB"])  # Root stages an output of the larger size.
         record = self._runners.record_job("output", self._name, size, ["replace"] * replaces,
                                           ["sh", "-ec", WRITE_SCRIPT, job_name])
-        # Without a report, the mount of a job with steps has ended before `unmount`.
+        # Without a report, `unmount` has failed in a way that does not show the outcome.
         has_result = record.report or record.exit_code == 0
         self.jobs.append(OutputJob(
             job_name, replaces, record.start_time, record.finish_time, record.completion_time,

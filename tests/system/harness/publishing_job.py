@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import json
 import math
+import os
 import random
 import subprocess
 import time
@@ -22,7 +23,8 @@ from harness.namespace_cluster import isolate_client_host
 from harness.processes import (
     EXITED_PROCESS_ERRORS, kill_processes, list_process_tree, pause_processes
 )
-from harness.programs import run_command
+from harness.programs import EXIT_CODES, run_command
+from harness.waiting import wait_until
 
 JOB_TIMEOUT_SECONDS = 120
 FAILURE_EXIT_CODE = 42
@@ -57,6 +59,15 @@ class JobRecord:
     report: JsonObject | None = None
     stderr: str = ""
     is_served_after_revocation: bool = False
+
+
+def has_publish_socket(mount: psutil.Process) -> bool:
+    with contextlib.suppress(*EXITED_PROCESS_ERRORS, FileNotFoundError):
+        links = {os.readlink(path) for path in Path(f"/proc/{mount.pid}/fd").iterdir()}
+        lines = Path(f"/proc/{mount.pid}/net/unix").read_text().splitlines()
+        return any(f"socket:[{line.split()[6]}]" in links
+                   for line in lines if "ramvol-publish/" in line)
+    return False
 
 
 class PublishingJob:
@@ -129,22 +140,24 @@ class PublishingJob:
 
     def _run_steps(self) -> None:
         job = self._specification
-        mount = self._spawn("mount", f"--{job.kind}", job.name, self._directory, "--json",
+        mount = self._spawn("mount", f"--{job.kind}", job.name, self._directory,
                             "--size", job.size, *(f"--{flag}" for flag in job.flags))
         self._inject_fault("start", mount)
-        if not mount.stdout.readline():
-            mount.wait(JOB_TIMEOUT_SECONDS)
+        wait_until(lambda: mount.poll() is not None or has_publish_socket(mount),
+                   "the mount is ready or has ended", JOB_TIMEOUT_SECONDS)
+        if mount.poll() is not None:
             return
         command = self._spawn(*job.command[1:], self._directory, program=Path(str(job.command[0])))
         self._finish_command(command, mount)
         options = ["--publish"] if command.wait(JOB_TIMEOUT_SECONDS) == 0 else []
-        unmount = self._spawn("unmount", self._directory, "--json", *options)
+        unmount = self._spawn("unmount", self._directory, *options)
         kills_unmount = job.fault == "kill" and random.random() < 0.3
         self._inject_fault("publication", unmount if kills_unmount else mount)
         exit_code = int(unmount.wait(JOB_TIMEOUT_SECONDS))
         if exit_code >= 0 and options:
             self._record.exit_code = exit_code
-            self._record.report = json.loads(unmount.stdout.read() or "null")
+            if exit_code in (0, EXIT_CODES["already_exists"]):
+                self._record.report = {"published": exit_code == 0}
         if not options:
             self._record.finish_time = math.inf
         if is_mounted(self._directory):

@@ -26,7 +26,6 @@ from harness.front_ends import StartError
 from harness.history import MOUNT_ENDINGS, ClientSpecification, History, RecordedClient
 from harness.processes import kill_processes, pause_processes
 from harness.programs import EXIT_CODES
-from harness.result_file import omit_stall_warnings
 
 LONG_PAUSE_SECONDS = 12
 STALL_NANOSECONDS = 1_000_000_000
@@ -155,7 +154,7 @@ class Workload:
                 if is_writer and specification.interface == "mount":
                     self.counts[f"exit.{specification.ending}.{client.holder.process.wait()}"] += 1
             except StartError as error:
-                message = omit_stall_warnings(str(error))
+                message = str(error)
                 self.counts[f"start_error.{message.partition(':')[0].split('=')[0]}"] += 1
                 self._stop_event.wait(0.1)
 
