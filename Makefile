@@ -75,7 +75,8 @@ endif
 release_commit_0.1.0 := 049eba2
 release_commit_0.2.0 := 0245c18
 release_commit_0.3.0 := 4f265de
-releases := 0.1.0 0.2.0 0.3.0
+release_commit_0.4.0 := edc7ec7
+releases := 0.1.0 0.2.0 0.3.0 0.4.0
 releases_directory := $(abspath $(BUILD))/releases
 $(releases_directory)/%/build/bin/ramvol:
 	mkdir -p $(releases_directory)
@@ -86,7 +87,7 @@ $(releases_directory)/%/build/bin/ramvol:
 test-upgrade: all $(foreach version,$(releases),$(releases_directory)/$(version)/build/bin/ramvol)
 	@scripts/install-packages demo test
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
-	RAMVOL_RELEASES_DIRECTORY="$(releases_directory)" $(run_pytest) tests/system/test_released_*.py
+	RAMVOL_RELEASES_DIRECTORY="$(releases_directory)" $(run_pytest) -m released tests/system
 
 package: all
 	@scripts/install-packages package

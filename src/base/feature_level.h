@@ -38,6 +38,6 @@ inline constexpr std::uint32_t kDormantGroupFeatureLevel = 3;
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 // The node cache of sealed data, and the directory of the nodes.
 inline constexpr std::uint32_t kNodeCacheFeatureLevel = 3;
-inline constexpr std::uint32_t kMaxFeatureLevel = 3;
+inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

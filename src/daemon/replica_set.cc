@@ -147,7 +147,7 @@ SegmentUsage ReplicaSet::get_segment_usage() const {
           .generation = segment.get_header().generation,
           .feature_level = static_cast<std::uint32_t>(segment.get_header().layout_version),
           .has_run_older_daemon =
-              segment.get_header().level_3_start_count < segment.get_header().generation};
+              segment.get_header().level_4_start_count < segment.get_header().generation};
 }
 
 Result<void> ReplicaSet::create_replica(const ReplicaSpec& spec, std::uint64_t command_sequence) {

@@ -36,7 +36,7 @@ struct AllocatorState {
 
 struct SegmentHeader {
   std::uint64_t magic;  // Stored last when formatting. It and layout_version never move.
-  // The feature level with which the segment is marked. Levels 1 to 3 have the same regions.
+  // The feature level with which the segment is marked. Levels 1 to 4 have the same regions.
   std::uint64_t layout_version;
   Incarnation incarnation;
   std::uint64_t segment_bytes;
@@ -56,7 +56,9 @@ struct SegmentHeader {
   // second after it, so one of them always matches.
   std::uint64_t next_undo_checksum;
   std::uint64_t undo_checksum;
-  std::uint64_t level_3_start_count;  // The generations whose daemon supported that feature level.
+  // The generations whose daemon supported that feature level. Release 0.4.0 uses the first.
+  std::uint64_t level_3_start_count;
+  std::uint64_t level_4_start_count;
 };
 
 inline constexpr std::size_t kUndoMarkerBytes = 16;

@@ -75,6 +75,7 @@ Result<std::unique_ptr<Segment>> Segment::open(MutableBytes memory, Incarnation 
   segment->marker_crc_ = segment->undo_crc_;
   ++segment->modify(header.generation);
   ++segment->modify(header.level_3_start_count);
+  ++segment->modify(header.level_4_start_count);
   segment->commit();
   return segment;
 }

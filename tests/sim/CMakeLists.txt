@@ -18,7 +18,11 @@ target_link_libraries(sim_test ramvol_sim GTest::gmock GTest::gtest_main)
 set_target_properties(sim_test ramvol-sim ramvol-fleet-sim PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
-add_test(NAME sim_test COMMAND sim_test)
+foreach(shard_index RANGE 15)
+  add_test(NAME sim_test_${shard_index} COMMAND sim_test)
+  set_tests_properties(sim_test_${shard_index} PROPERTIES
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard_index}")
+endforeach()
 add_test(NAME sim_seeds
          COMMAND ramvol-sim --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 2)
 set_tests_properties(sim_seeds PROPERTIES PROCESSORS 2)

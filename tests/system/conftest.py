@@ -17,6 +17,7 @@ from harness.cluster import Cluster  # noqa: E402
 from harness.front_ends import FrontEnd, mount_volume  # noqa: E402
 from harness.guest import GUEST_COUNT, GUEST_INDEX  # noqa: E402
 from harness.namespace_cluster import NamespaceCluster  # noqa: E402
+from harness.releases import FEATURE_LEVELS, RELEASES_DIRECTORY  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 30
 MAX_LOG_COUNT = 20
@@ -48,6 +49,11 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Keep the share of this guest. The variants of a slow test go to different guests."""
     items[:] = items[GUEST_INDEX::GUEST_COUNT]
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("released") and not RELEASES_DIRECTORY.name:
+        pytest.skip("run `make test-upgrade`")
 
 
 def pytest_sessionfinish(session: pytest.Session) -> None:
@@ -120,6 +126,12 @@ def start_cluster(
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     """Five nodes with segments of 1 GiB."""
     return start_cluster()
+
+
+@pytest.fixture(params=FEATURE_LEVELS)
+def release(request: pytest.FixtureRequest) -> str:
+    """Each earlier release that this one works with."""
+    return str(request.param)
 
 
 @pytest.fixture

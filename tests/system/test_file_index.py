@@ -104,8 +104,8 @@ def test_memory_of_a_mount_does_not_grow_with_the_tree(cluster, origin):
 
 
 @requires_releases
-def test_previous_release_reads_and_extends_a_cache_with_an_index(cluster, tmp_path):
-    released = use_released_program(cluster)
+def test_previous_release_reads_and_extends_a_cache_with_an_index(cluster, release, tmp_path):
+    released = use_released_program(cluster, release)
     for program, script in zip((cluster, released, cluster), SCRIPTS):
         run_script(program, script)
         subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)

@@ -12,7 +12,7 @@ pytestmark = requires_releases
 def test_previous_release_reads_a_volume_until_its_first_incomplete_file(cluster):
     def read_with_previous_release():
         directory = cluster.make_path("input")
-        return use_released_program(cluster).run(
+        return use_released_program(cluster, "0.3.0").run(
             "run", "--volume", f"files:{directory}:ro", "--", "cat", directory / "text", check=False
         )
 

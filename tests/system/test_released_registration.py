@@ -7,7 +7,7 @@ import pytest
 
 from harness.front_ends import StartError, mount_volume
 from harness.programs import RAMVOLD
-from harness.releases import PREVIOUS_DAEMON, requires_releases, run_released_cluster
+from harness.releases import get_daemon_path, requires_releases, run_released_cluster
 from harness.waiting import wait_until
 from test_file_page_cache import cache_file
 from test_file_registration import LEASE_SECONDS, overwrite_file
@@ -16,8 +16,8 @@ pytestmark = requires_releases
 
 
 @pytest.fixture
-def old_cluster(cluster_directory_factory):
-    with run_released_cluster(cluster_directory_factory(), 3, "256MiB") as cluster:
+def old_cluster(cluster_directory_factory, release):
+    with run_released_cluster(cluster_directory_factory(), 3, "256MiB", release) as cluster:
         with mount_volume(cluster, cluster.create_volume("files")) as writer:
             (writer.path / "file").write_bytes(b"old")
             (writer.path / "other").touch()
@@ -33,7 +33,8 @@ def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
         mount_volume(clients["reader"], "files", "--read-only") as reader,
         cache_file(reader.path / "file") as (read_mapped_data, *_),
     ):
-        upgrades = [("--daemon", daemon) for daemon in (RAMVOLD, PREVIOUS_DAEMON, RAMVOLD)]
+        daemons = (RAMVOLD, get_daemon_path(old_cluster), RAMVOLD)
+        upgrades = [("--daemon", daemon) for daemon in daemons]
         for options in (None, *upgrades, ("--finalize",)):
             if options:
                 cluster.run("cluster", "upgrade", *options)
@@ -44,6 +45,7 @@ def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
                 assert read_mapped_data() == contents
 
 
+@pytest.mark.parametrize("release", ["0.3.0"])
 def test_leased_reader_follows_an_old_writer_after_the_finalization(old_cluster):
     cluster = old_cluster.use_current_program()
     with mount_volume(old_cluster, "files") as writer:
@@ -86,7 +88,7 @@ def test_ttls_survive_an_upgrade_and_a_rollback(old_cluster):
         cache_file(reader.path / "file"),
     ):
         cluster.run("volume", "update", "files", "--ttl", "1s")
-        for daemon in [RAMVOLD, PREVIOUS_DAEMON] * 2:
+        for daemon in [RAMVOLD, get_daemon_path(old_cluster)] * 2:
             cluster.run("cluster", "upgrade", "--daemon", daemon)
             time.sleep(3)  # In all, longer than a read attachment and the ttl.
             assert (reader.path / "file").read_bytes() == b"old"

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.programs import RAMVOLD, assert_error
-from harness.releases import requires_releases, run_released_cluster
+from harness.releases import MAX_FEATURE_LEVEL, requires_releases, run_released_cluster
 
 pytestmark = requires_releases
 
@@ -28,24 +28,26 @@ def create_volume_outside_the_root_majority(cluster):
 
 
 @pytest.fixture
-def old_cluster(cluster_directory_factory):
-    with run_released_cluster(cluster_directory_factory(), 8, "128MiB") as cluster:
+def old_cluster(cluster_directory_factory, release):
+    with run_released_cluster(cluster_directory_factory(), 8, "128MiB", release) as cluster:
         yield cluster
 
 
 @pytest.mark.long_fault
-def test_finalized_cluster_refuses_a_recovery_by_the_previous_release(old_cluster):
+def test_recovery_by_an_earlier_release_keeps_the_feature_level(old_cluster, release):
+    """Release 0.3.0 cannot fence the old root, and is refused."""
     cluster = old_cluster.use_current_program()
     cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
     cluster.run("cluster", "upgrade", "--finalize")
     name = create_volume_outside_the_root_majority(cluster)
     replace_root_majority(old_cluster)
 
-    refusal = old_cluster.run("cluster", "recover-root", check=False)
+    result = old_cluster.run("cluster", "recover-root", check=release != "0.3.0")
 
-    assert "feature_level=3" in assert_error(refusal, "invalid_argument")
-    cluster.run("cluster", "recover-root")
-    assert cluster.run_json("status")["feature_level"] == 3
+    if release == "0.3.0":
+        assert f"feature_level={MAX_FEATURE_LEVEL}" in assert_error(result, "invalid_argument")
+        cluster.run("cluster", "recover-root")
+    assert cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL
     assert cluster.read_volume(name, 5) == b"saved"
 
 

@@ -9,8 +9,8 @@ from harness.files import describe_tree
 from harness.front_ends import mount_volume
 from harness.programs import RAMVOLD, assert_error
 from harness.releases import (
-    PREVIOUS_DAEMON, get_released_program, requires_releases, run_released_cluster,
-    use_released_program
+    OLDEST_SUPPORTED_RELEASE, get_daemon_path, get_released_program, requires_releases,
+    run_released_cluster, use_released_program
 )
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import wait_until
@@ -26,7 +26,7 @@ def old_cluster(cluster_directory_factory, version):
 
 
 def test_stored_data_and_tokens_work_after_an_upgrade_through_0_3_0(old_cluster, version, tmp_path):
-    """A cluster of 0.1.0 rises from feature level 1 to 3 in one step."""
+    """A cluster of 0.1.0 rises from feature level 1 to the highest in one step."""
     cluster = old_cluster.use_current_program()
     stored_data = StoredData(old_cluster, 4 * MIB)
     stored_data.add_volumes(3)
@@ -42,7 +42,8 @@ def test_stored_data_and_tokens_work_after_an_upgrade_through_0_3_0(old_cluster,
         old_cluster.run("volume", "clone", "sealed", "clone")
         old_cluster.run(*use_cache, *copy_tree)
 
-    use_released_program(cluster).run("cluster", "upgrade", "--daemon", PREVIOUS_DAEMON)
+    intermediate = use_released_program(cluster, OLDEST_SUPPORTED_RELEASE)
+    intermediate.run("cluster", "upgrade", "--daemon", get_daemon_path(intermediate))
     initial_terms = get_terms(cluster)
     cluster.run("cluster", "upgrade", "--daemon", RAMVOLD, "--rate", 5)
     assert cluster.run_json("status")["feature_level"] == (1 if version == "0.1.0" else 2)
@@ -99,7 +100,8 @@ def test_old_client_and_node_are_refused(start_cluster, version):
     for command in ("volume create other --size 1MiB", "volume delete disk", "read disk"):
         result = old_client.run(*command.split(), check=False)
         assert "to 0.3.0 or later" in assert_error(result, "invalid_argument")
-    old_job = use_released_program(use_released_program(cluster).use_token("disk"), version)
+    issuer = use_released_program(cluster, OLDEST_SUPPORTED_RELEASE)
+    old_job = use_released_program(issuer.use_token("disk"), version)
     result = old_job.run("write", "disk", input=b"other", check=False)
     assert "to 0.3.0 or later" in assert_error(result, "busy")
     assert cluster.read_volume("disk", 5) == b"saved"

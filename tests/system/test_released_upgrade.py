@@ -1,6 +1,7 @@
-"""The upgrade from the previous release. `make test-upgrade` builds that and runs this."""
+"""The upgrade from earlier releases. `make test-upgrade` builds those and runs this."""
 
 import contextlib
+import functools
 import itertools
 import time
 
@@ -11,7 +12,9 @@ from harness.files import describe_tree
 from harness.front_ends import mount_volume
 from harness.history import run_checked_load
 from harness.programs import RAMVOLD, REPOSITORY_DIRECTORY, assert_error, run_command
-from harness.releases import PREVIOUS_DAEMON, requires_releases, run_released_cluster
+from harness.releases import (
+    FEATURE_LEVELS, MAX_FEATURE_LEVEL, get_daemon_path, requires_releases, run_released_cluster
+)
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
 from test_run_isolation import finish_job, run_job, start_job
@@ -23,8 +26,8 @@ pytestmark = requires_releases
 
 
 @pytest.fixture
-def old_cluster(cluster_directory_factory):
-    with run_released_cluster(cluster_directory_factory(), 5, "1GiB") as cluster:
+def old_cluster(cluster_directory_factory, release):
+    with run_released_cluster(cluster_directory_factory(), 5, "1GiB", release) as cluster:
         yield cluster
 
 
@@ -87,10 +90,11 @@ def upgrade_daemons(cluster, daemon):
 
 
 def finalize_upgrade(cluster):
-    assert cluster.run_json("cluster", "upgrade", "--finalize") == {"feature_level": 3}
+    result = cluster.run_json("cluster", "upgrade", "--finalize")
+    assert result == {"feature_level": MAX_FEATURE_LEVEL}
 
 
-def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_path):
+def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, release, tmp_path):
     cluster = old_cluster.use_current_program()
     stored_data = StoredData(old_cluster, 4 * MIB)
     stored_data.add_volumes(3)
@@ -114,16 +118,17 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
     with run_mixed_load(old_cluster, cluster) as loaded_names:
         # The versions of the cache, whose names have a dot, come and go.
         initial_terms = {item for item in get_terms(cluster).items() if "." not in item[0]}
-        for daemon in (RAMVOLD, PREVIOUS_DAEMON, RAMVOLD):
+        for daemon in (RAMVOLD, get_daemon_path(old_cluster), RAMVOLD):
             upgrade_daemons(cluster, daemon)
-            assert cluster.run_json("status")["feature_level"] == 2
+            assert cluster.run_json("status")["feature_level"] == FEATURE_LEVELS[release]
             use_clone_and_cache()
         finalize_upgrade(cluster)
         finalization_time = time.monotonic()
         use_clone_and_cache()
 
-        result = cluster.run("cluster", "upgrade", "--daemon", PREVIOUS_DAEMON, check=False)
-        assert "layout_version=3" in assert_error(result, "invalid_argument")
+        old_daemon = get_daemon_path(old_cluster)
+        result = cluster.run("cluster", "upgrade", "--daemon", old_daemon, check=False)
+        assert f"layout_version={MAX_FEATURE_LEVEL}" in assert_error(result, "invalid_argument")
         cluster.wait_until_settled()
         assert {cluster.get_daemon(name).exe() for name in cluster.anchors} == {str(RAMVOLD)}
         # Every attachment of the load must outlive a term under the new rules.
@@ -132,7 +137,8 @@ def test_upgrade_rollback_and_finalization_under_old_clients(old_cluster, tmp_pa
 
     old_cluster.launch_anchor("node-5")
     old_log_path = cluster.directory / "node-5.log"
-    wait_until(lambda: "feature_level=3" in old_log_path.read_text(), "the old daemon was refused")
+    wait_until(lambda: f"feature_level={MAX_FEATURE_LEVEL}" in old_log_path.read_text(),
+               "the old daemon was refused")
     assert len(cluster.list_nodes()) == 5
     cluster.start_node("node-6")
 
@@ -175,7 +181,7 @@ def test_jobs_on_clones_and_caches_span_each_step_of_an_upgrade(old_cluster, tmp
         assert run_job(side, name, tmp_path, copy_tree, source_option="--cache").returncode == 0
     sources = list(itertools.product(sides, ["--volume", "--cache"]))
 
-    for index, daemon in enumerate((RAMVOLD, PREVIOUS_DAEMON, RAMVOLD)):
+    for index, daemon in enumerate((RAMVOLD, get_daemon_path(old_cluster), RAMVOLD)):
         script = f"diff -r {SOURCE_TREE} $0/tree; echo {index} >> $0/log"
         jobs = [
             start_job(
@@ -191,6 +197,46 @@ def test_jobs_on_clones_and_caches_span_each_step_of_an_upgrade(old_cluster, tmp
     for side, (name, option) in itertools.product(sides.values(), sources):
         result = run_job(side, name, tmp_path, "cat $0/log", source_option=option)
         assert result.stdout == b"0\n1\n2\n"
+
+
+@pytest.mark.parametrize("release", ["0.4.0"])
+def test_tenant_keeps_its_tokens_outputs_and_caches_through_an_upgrade(old_cluster, tmp_path):
+    """Each step has jobs of both releases, and an output whose job spans the step."""
+    cluster = old_cluster.use_current_program()
+    old_cluster.run("tenant", "create", "team", "--quota", "1GiB")
+    old_job, _ = old_cluster.issue_token("--tenant", "team")
+    revoked_job, revoked_id = old_cluster.issue_token("--tenant", "team")
+    old_cluster.run("token", "revoke", revoked_id)
+    jobs = [old_job, old_job.use_current_program()]
+    steps = [*(functools.partial(upgrade_daemons, cluster, daemon)
+               for daemon in (RAMVOLD, get_daemon_path(old_cluster), RAMVOLD)),
+             functools.partial(finalize_upgrade, cluster)]
+    expected_log = b""
+
+    def read_file(job, option, source, name):
+        return job.run("run", option, source, "--", "cat", tmp_path / "input" / name).stdout
+
+    for step_index, run_step in enumerate(steps):
+        spanning_jobs = [
+            start_job(job, f"output-{step_index}-{index}", tmp_path / str(index),
+                      script=f"echo {step_index} > $0/file", source_option="--output")
+            for index, job in enumerate(jobs)
+        ]
+        run_step()
+        assert [finish_job(job) for job in spanning_jobs] == [0, 0]
+        for index, job in enumerate(jobs):
+            line = f"{step_index}-{index}"
+            job.run("run", "--size", "8MiB", "--cache", f"main:{tmp_path / 'cache'}",
+                    "--output", f"nightly:{tmp_path / 'output'}:replace", "--", "sh", "-ec",
+                    f"echo {line} >> cache/log; cp cache/log output", cwd=tmp_path)
+            expected_log += f"{line}\n".encode()
+            assert read_file(jobs[1 - index], "--volume", f"nightly:{tmp_path}/input:ro",
+                             "log") == expected_log
+        assert_error(revoked_job.run("volume", "list", check=False), "permission_denied")
+
+    for step_index, index, job in itertools.product(range(len(steps)), range(2), jobs):
+        source = f"output-{step_index}-{index}:{tmp_path}/input:ro"
+        assert read_file(job, "--volume", source, "file") == b"%d\n" % step_index
 
 
 def test_volumes_are_rebuilt_between_old_and_new_daemons(old_cluster):
@@ -214,4 +260,4 @@ def test_finalization_is_refused_while_one_node_is_old(old_cluster):
     old_cluster.start_node("node-5")
     result = cluster.run("cluster", "upgrade", "--finalize", check=False)
     assert "node-5" in assert_error(result, "invalid_argument")
-    upgrade_daemons(cluster, PREVIOUS_DAEMON)  # No segment was marked.
+    upgrade_daemons(cluster, get_daemon_path(old_cluster))  # No segment was marked.

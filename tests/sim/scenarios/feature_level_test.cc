@@ -40,6 +40,21 @@ TEST(FeatureLevel, GroupSwitchesWithoutAnElectionAndOnlyAfterTheFinalization) {
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
 }
 
+// Renewal rounds are not logged, so the logged expiry of this attachment has long passed.
+TEST(FeatureLevel, AttachmentOutlastsTheSwitchFromALevelWithRenewalRounds) {
+  GroupScenario scenario({.feature_level = kRenewalRoundFeatureLevel});
+  ASSERT_OK(scenario.writer.write_bytes(0, "old"));
+  scenario.cluster.advance_time(30s);
+
+  scenario.cluster.raise_feature_level();
+  scenario.cluster.advance_time(1s);
+
+  EXPECT_EQ(get_group_level(scenario.node_a, scenario.volume_id), kMaxFeatureLevel);
+  EXPECT_ERROR(scenario.cluster.attach_writer(scenario.volume_id), ErrorCode::kBusy);
+  ASSERT_OK(scenario.writer.write_bytes(3, "new"));
+  EXPECT_EQ(scenario.read_text(6), "oldnew");
+}
+
 TEST(FeatureLevel, ReplicaThatMissesTheEntryGetsTheLevelFromACopy) {
   GroupScenario scenario({.feature_level = kPreviousLevel});
   scenario.node_c.stop_daemon();

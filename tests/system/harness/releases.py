@@ -11,11 +11,11 @@ import pytest
 from harness.cluster import Cluster
 
 RELEASES_DIRECTORY = Path(os.environ.get("RAMVOL_RELEASES_DIRECTORY", ""))
-PREVIOUS_RELEASE = "0.3.0"
+OLDEST_SUPPORTED_RELEASE = "0.3.0"
+FEATURE_LEVELS = {"0.3.0": 2, "0.4.0": 3}  # Of each release that this one works with.
+MAX_FEATURE_LEVEL = 4
 
-requires_releases = pytest.mark.skipif(
-    not RELEASES_DIRECTORY.name, reason="run `make test-upgrade`"
-)
+requires_releases = pytest.mark.released
 
 
 def get_released_program(version: str, name: str) -> Path:
@@ -23,10 +23,12 @@ def get_released_program(version: str, name: str) -> Path:
     return RELEASES_DIRECTORY / version / "build" / "bin" / name
 
 
-PREVIOUS_DAEMON = get_released_program(PREVIOUS_RELEASE, "ramvold")
+def get_daemon_path(cluster: Cluster) -> Path:
+    """Return the daemon of the release whose commands the view `cluster` runs."""
+    return cluster.program.with_name("ramvold")
 
 
-def use_released_program(cluster: Cluster, version: str = PREVIOUS_RELEASE) -> Cluster:
+def use_released_program(cluster: Cluster, version: str) -> Cluster:
     """Return a view of `cluster` whose commands are those of the release `version`."""
     view = copy.copy(cluster)
     view.program = get_released_program(version, "ramvol")
@@ -35,7 +37,7 @@ def use_released_program(cluster: Cluster, version: str = PREVIOUS_RELEASE) -> C
 
 @contextlib.contextmanager
 def run_released_cluster(
-    directory: Path, node_count: int, segment_size: str, version: str = PREVIOUS_RELEASE
+    directory: Path, node_count: int, segment_size: str, version: str
 ) -> Iterator[Cluster]:
     """Run anchors and daemons of the release `version`. Yield a view with its commands."""
     cluster = Cluster(directory, get_released_program(version, "ramvol"))
