@@ -1,7 +1,7 @@
 """A cache never blocks a job, and a prefix selects only a version that the job can trust."""
 
-
 import json
+
 import pytest
 
 from harness.programs import EXIT_CODES
