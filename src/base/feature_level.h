@@ -33,7 +33,9 @@ inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
 // Nodes that forward their clients' requests to the root leader.
 inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
 // Idle groups replace their heartbeats by one between each two nodes.
-inline constexpr std::uint32_t kDormantGroupFeatureLevel = 3;
+inline constexpr std::uint32_t kDormantGroupFeatureLevel = 4;
+// Sessions with the root leader whose envelopes are numbered, and may take a relay.
+inline constexpr std::uint32_t kSessionRelayFeatureLevel = 4;
 // Member::kRetained.
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 // The node cache of sealed data, and the directory of the nodes.

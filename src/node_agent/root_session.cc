@@ -298,7 +298,8 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
 
 void RootSession::update_relay() {
   const control::ClusterView& view = local_state_.get_view();
-  if (!is_leader_busy() || view.node_count() < options_.tuning.min_relayed_node_count) {
+  if (!is_leader_busy() || view.node_count() < options_.tuning.min_relayed_node_count ||
+      view.feature_level() < kSessionRelayFeatureLevel) {
     stream_.suspend_relay();
   } else if (stream_.may_start_relay()) {
     stream_.start_relay(view, options_.node.address);

@@ -30,6 +30,7 @@ struct FlowStatus {
   static constexpr std::uint16_t kIsPong = 2;
   static constexpr std::uint16_t kIsSaturated = 4;  // The link of this frame's sender is.
   // A leader on another node has just warned this frame's sender that its link drops packets.
+  // Release 0.4.0 ignores the flag, so it needs no feature level.
   static constexpr std::uint16_t kHasLossyPeer = 8;
 
   std::uint64_t sent_bytes = 0;      // Before this frame.

@@ -131,8 +131,8 @@ TEST_F(DormantGroup, EndsATtlThatItGetsLater) {
   EXPECT_TRUE(cluster.wait_until([&] { return node_a.get_status(volume_id)->is_retired; }, 10s));
 }
 
-TEST(IdleGroup, StaysAwakeBelowFeatureLevelThree) {
-  DormantScenario scenario({.node_count = 5, .feature_level = kDormantGroupFeatureLevel - 1});
+TEST(IdleGroup, StaysAwakeAtFeatureLevelThree) {
+  DormantScenario scenario({.node_count = 5, .feature_level = 3});
 
   EXPECT_GT(scenario.count_group_messages(10s), 100);
 }

@@ -8,11 +8,12 @@ namespace ramvol::sim {
 namespace {
 
 struct RelayScenario : TenantScenario {
-  RelayScenario()
-      : TenantScenario(
-            {.node_count = 12,
-             .control_tuning = {
-                 .busy_answers_per_second = 1, .min_relayed_node_count = 3, .relay_count = 1}}) {
+  explicit RelayScenario(std::uint32_t feature_level = kMaxFeatureLevel)
+      : TenantScenario({.node_count = 12,
+                        .control_tuning = {.busy_answers_per_second = 1,
+                                           .min_relayed_node_count = 3,
+                                           .relay_count = 1},
+                        .feature_level = feature_level}) {
     look_up_repeatedly();
     cluster.advance_time(3s);
     relay = find_relay();
@@ -77,6 +78,21 @@ TEST_F(SessionRelays, AreTheOnlyNodesThatExchangeEnvelopesWithABusyLeader) {
   network.set_frame_filter({});
   EXPECT_THAT(peers, testing::ElementsAre(relay));
   EXPECT_FALSE(relay->get_status(get_root_id())) << "the relay is a root voter";
+}
+
+// A leader of release 0.4.0 answers no relay probe, and a relay of that release forwards nothing.
+TEST(SessionStreams, AreUnusedAtFeatureLevelThree) {
+  RelayScenario scenario(/*feature_level=*/3);
+  int stream_envelope_count = 0;
+  scenario.filter_control_messages([&](const Host&, const Host&, const auto& envelope) {
+    stream_envelope_count += envelope.stream_id() != 0 ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+
+  scenario.cluster.advance_time(5s);
+
+  scenario.network.set_frame_filter({});
+  EXPECT_EQ(stream_envelope_count, 0);
 }
 
 // A node skips a creation that arrives after one with a higher sequence.
