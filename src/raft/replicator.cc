@@ -230,9 +230,12 @@ bool Replicator::is_commit_overdue() const {
 
 TrafficClass Replicator::select_traffic_class(LogIndex urgent_index) const {
   if (next_index_ < urgent_index) {
-    // Every job waits for the root group, whose quorum needs more than one follower.
-    return is_root_volume(state_->store.identity->volume_id) ? TrafficClass::kFirstReplica
-                                                             : TrafficClass::kFurtherReplica;
+    // Every job waits for the root group, whose quorum needs more than one follower. A group's
+    // writes also wait for a member that throttles them.
+    return is_root_volume(state_->store.identity->volume_id) ||
+                   throttle_.is_active(progress_, *state_)
+               ? TrafficClass::kFirstReplica
+               : TrafficClass::kFurtherReplica;
   }
   return is_commit_overdue() ? TrafficClass::kOverdue : TrafficClass::kFirstReplica;
 }

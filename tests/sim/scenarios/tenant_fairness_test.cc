@@ -125,6 +125,26 @@ class LinkFairness : public testing::TestWithParam<LinkQueue MachineLink::*> {
     });
   }
 
+  // 15 volumes of one tenant and one volume of another share the link.
+  void measure_shares() {
+    scenario.create_tenant("flood");
+    scenario.create_tenant("other");
+    for (SimulatedNode& node : scenario.cluster.get_nodes()) {
+      node.machine_link = &links.emplace_back();
+    }
+    for (int count = 0; count < 15; ++count) {
+      start_writer("flood", flood_bytes);
+    }
+    start_writer("other", other_bytes);
+    (links.front().*GetParam()).bytes_per_second = 200e6 / 8;
+    scenario.cluster.advance_time(6s);
+
+    flood_bytes = other_bytes = 0;
+    scenario.cluster.advance_time(6s);
+
+    fmt::print("flood_bytes={} other_bytes={}\n", flood_bytes, other_bytes);
+  }
+
   std::deque<MachineLink> links;
   std::uint64_t flood_bytes = 0;
   std::uint64_t other_bytes = 0;
@@ -136,24 +156,16 @@ class LinkFairness : public testing::TestWithParam<LinkQueue MachineLink::*> {
 // Turns by volume would give the other tenant a sixteenth. It does not get half, because one volume
 // commits through one connection (journal/design/tenant-fairness.md).
 TEST_P(LinkFairness, GivesATenantWithOneVolumeMoreThanThatVolumesShare) {
-  scenario.create_tenant("flood");
-  scenario.create_tenant("other");
-  for (SimulatedNode& node : scenario.cluster.get_nodes()) {
-    node.machine_link = &links.emplace_back();
-  }
-  for (int count = 0; count < 15; ++count) {
-    start_writer("flood", flood_bytes);
-  }
-  start_writer("other", other_bytes);
-  (links.front().*GetParam()).bytes_per_second = 200e6 / 8;
-  scenario.cluster.advance_time(6s);
+  measure_shares();
 
-  flood_bytes = other_bytes = 0;
-  scenario.cluster.advance_time(6s);
-
-  fmt::print("flood_bytes={} other_bytes={}\n", flood_bytes, other_bytes);
   EXPECT_GT(other_bytes, (flood_bytes + other_bytes) / 8);
   EXPECT_GT(flood_bytes, (flood_bytes + other_bytes) / 3);
+}
+
+TEST_P(LinkFairness, DISABLED_GivesEachTenantTwoFifths) {
+  measure_shares();
+
+  EXPECT_GT(std::min(flood_bytes, other_bytes), (flood_bytes + other_bytes) * 2 / 5);
 }
 
 // The link's own limit tolerates a queue of 25 ms, in which the other tenant's writes would wait.
