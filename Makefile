@@ -26,6 +26,8 @@ memory_gib := $(shell awk '/^MemAvailable/ { print int($$2 / 1048576) }' /proc/m
 get_minimum = $(shell echo $$(( $(1) < $(2) ? $(1) : $(2) )))
 JOBS ?= $(call get_minimum,$(core_count),$(memory_gib) * 2 / 3 + 1)
 TEST_JOBS ?= $(call get_minimum,$(core_count) / 4 + 6,$(memory_gib) / 2 + 1)
+# A test with the mark timed has 4 CPUs to itself, or all if there are fewer.
+TIMED_TEST_JOBS ?= $(call get_minimum,($(core_count) < 4 ? 1 : $(core_count) / 4),$(TEST_JOBS))
 
 .PHONY: all demo test test-faults test-kernels test-upgrade package bench bench-programs lint fuzz \
   fleet-sim planted-bugs clean
@@ -41,18 +43,23 @@ demo: all
 	@scripts/install-packages demo
 	@$(PYTHON) scripts/demo.py $(BUILD)/bin/ramvol
 
-run_pytest = RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest -n $(TEST_JOBS)
+run_pytest = RAMVOL_BUILD_DIRECTORY="$(abspath $(BUILD))" $(PYTHON) -m pytest tests/system
+define run_system_tests
+$(run_pytest) -m "$(1) and not timed" -n $(TEST_JOBS)
+$(run_pytest) -m "$(1) and timed" -n $(TIMED_TEST_JOBS) --exclusive-cpus
+endef
+
 test: all
 	@scripts/install-packages package demo test
 	@test -x $(BUILD)/tools/usr/bin/promtool || scripts/unpack-package prometheus $(BUILD)/tools
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	$(run_pytest) -m "not long_fault" tests/system
+	$(call run_system_tests,not long_fault and not released)
 
 test-faults: all
 	@scripts/install-packages demo test
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
-	$(run_pytest) -m long_fault tests/system
+	$(call run_system_tests,long_fault and not released)
 
 # Under emulation a test takes up to 30 times as long.
 guest_pytest := $(PYTHON) -m pytest -q --timeout 3000
@@ -84,10 +91,11 @@ $(releases_directory)/%/build/bin/ramvol:
 	tar -xf $(releases_directory)/$*.tar -C $(releases_directory)
 	$(MAKE) -C $(releases_directory)/$* BUILD=build SANITIZE= all
 
+test-upgrade: export RAMVOL_RELEASES_DIRECTORY = $(releases_directory)
 test-upgrade: all $(foreach version,$(releases),$(releases_directory)/$(version)/build/bin/ramvol)
 	@scripts/install-packages demo test
 	cmake --build $(BUILD) --parallel $(JOBS) --target test_programs
-	RAMVOL_RELEASES_DIRECTORY="$(releases_directory)" $(run_pytest) -m released tests/system
+	$(call run_system_tests,released)
 
 package: all
 	@scripts/install-packages package

@@ -24,5 +24,5 @@ foreach(shard_index RANGE 15)
                        ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard_index}")
 endforeach()
 add_test(NAME sim_seeds
-         COMMAND ramvol-sim --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 2)
-set_tests_properties(sim_seeds PROPERTIES PROCESSORS 2)
+         COMMAND ramvol-sim --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 8)
+set_tests_properties(sim_seeds PROPERTIES PROCESSORS 8)

@@ -15,9 +15,11 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.front_ends import FrontEnd, mount_volume  # noqa: E402
-from harness.guest import GUEST_COUNT, GUEST_INDEX  # noqa: E402
+from harness.guest import GUEST_COUNT, GUEST_INDEX, requires_native_speed  # noqa: E402
+from harness.known_issues import is_known_failure  # noqa: E402
 from harness.namespace_cluster import NamespaceCluster  # noqa: E402
 from harness.releases import FEATURE_LEVELS, RELEASES_DIRECTORY  # noqa: E402
+from harness.time_bounds import depends_on_time, select_worker_cpus  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 30
 MAX_LOG_COUNT = 20
@@ -26,8 +28,10 @@ HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    if hasattr(config, "workerinput"):  # It inherits them, and may not run on its main thread.
-        return
+    if worker := getattr(config, "workerinput", None):
+        if config.getoption("--exclusive-cpus"):
+            select_worker_cpus(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+        return  # It inherits the handlers, and may not run on its main thread.
     # A background job ignores SIGINT, and nohup SIGHUP. The tested programs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
@@ -41,8 +45,16 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--history-seconds", type=float, default=75, help="duration of the recorded history"
     )
+    parser.addoption(
+        "--exclusive-cpus", action="store_true", help="divide the CPUs among the workers of -n"
+    )
     parser.addoption("--first-seed", type=int, default=1, help="of test_file_random.py")
     parser.addoption("--seed-count", type=int, default=1, help="for each mode of the writer")
+
+
+def pytest_itemcollected(item: pytest.Function) -> None:
+    if requires_native_speed.mark in item.iter_markers() or depends_on_time(item.function):
+        item.add_marker("timed")
 
 
 @pytest.hookimpl(trylast=True)
@@ -62,9 +74,15 @@ def pytest_sessionfinish(session: pytest.Session) -> None:
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+def pytest_runtest_makereport(
+    item: pytest.Item, call: pytest.CallInfo[None]
+) -> Generator[None, Any, None]:
     """Append the tails of the latest logs of the test's clusters to a failure report."""
     report = (yield).get_result()
+    is_excused = report.skipped and hasattr(report, "wasxfail") and item.get_closest_marker("xfail")
+    if is_excused and not is_known_failure(item, call):
+        report.outcome = "failed"
+        del report.wasxfail
     if not report.failed:
         return
     item.stash[HAS_FAILED] = True

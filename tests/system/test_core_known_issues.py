@@ -77,3 +77,9 @@ def test_corrupt_uncommitted_entry():
 @mark_known_issue("two root groups can serve names if an assumption of the lease fails")
 def test_only_one_root_serves_names(test_name):
     run_disabled_test("sim_test", test_name)
+
+
+@mark_known_issue("a tenant with few volumes gets less than an equal part of a full link",
+                  failure="(flood_bytes + other_bytes) * 2 / 5")
+def test_tenants_share_a_full_link_equally():
+    run_disabled_test("sim_test", "*LinkFairness.DISABLED_GivesEachTenantTwoFifths/*")

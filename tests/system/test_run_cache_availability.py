@@ -39,6 +39,17 @@ def test_job_without_a_root_quorum_runs_on_an_empty_directory(cluster):
     assert run_script(cluster, "main", "ls")[0].stdout == b"old\n"
 
 
+@pytest.mark.timed
+def test_job_waits_2_s_for_its_cache_by_default(cluster):
+    job = cluster.use_default_cache_timeout()
+    run_script(cluster, "main", "echo old > old")
+    assert run_script(job, "main", "ls")[0].stdout == b"old\n"
+    with cluster.pause_daemons("node-0", "node-1"):
+        result, cache = run_script(job, "main", "ls")
+    assert (result.returncode, result.stdout, cache["restored_key"]) == (0, b"", None)
+    assert b"key=main is an empty local directory" in result.stderr and b" 2s" in result.stderr
+
+
 def test_only_a_required_cache_fails_a_job_for_lack_of_space(cluster):
     cluster.run("tenant", "create", "team", "--quota", "4MiB")
     tenant = cluster.use_tenant("team")

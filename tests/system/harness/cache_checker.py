@@ -18,7 +18,10 @@ from harness.programs import EXIT_CODES
 CacheRecord = dict[str, Any]
 
 FAILOVER_NANOSECONDS = 10_000_000_000
+CACHE_TIMEOUT_NANOSECONDS = 2_000_000_000
 MAX_DESCRIPTIONS_PER_RULE = 5
+ERROR_EVENT_KINDS = {"pause", "stall", "outage", "no_quorum", "loss"}
+DELAY_EVENT_KINDS = {"fault", "slow_link"}  # These may only delay a job.
 DELETION_WARNING_PATTERN = re.compile(
     r"warning: [^\n]*: not_found: cache key=(\S+) was deleted after this job had started\n"
 )
@@ -71,6 +74,15 @@ def has_local_directory(job: CacheRecord) -> bool:
     return f"key={job['keys'][0]} is an empty local directory" in job.get("stderr", "")
 
 
+def has_only_cache_timeout(job: CacheRecord) -> bool:
+    """Return whether the job has waited for the default timeout, and had no other trouble."""
+    return bool(
+        has_local_directory(job) and job["stderr"].count("\n") == 1
+        and job["exit_code"] == job.get("command_code")
+        and job["command_start_time"] - job["invoke_time"] >= CACHE_TIMEOUT_NANOSECONDS
+    )
+
+
 def find_unlinearizable_operation(operations: Sequence[KeyOperation]) -> KeyOperation | None:
     """Follow every state of the register: its version, and the open operations that have applied.
 
@@ -118,7 +130,7 @@ class CacheChecker:
         self._has_unlisted_faults = has_unlisted_faults
         self._events_by_pattern: dict[str, list[Event]] = collections.defaultdict(list)
         for event in events:
-            if event.kind in ("pause", "kill", "stall", "outage", "no_quorum", "loss"):
+            if event.kind in {"kill", *ERROR_EVENT_KINDS, *DELAY_EVENT_KINDS}:
                 self._events_by_pattern[event.pattern].append(event)
         self._wildcards = [pattern for pattern in self._events_by_pattern if "*" in pattern]
         self._operations: dict[str, list[KeyOperation]] = collections.defaultdict(list)
@@ -252,12 +264,14 @@ class CacheChecker:
             self._add_violation("wrong_result", job, "the job published after its key's deletion")
         if exit_code == 0 and not is_published and self._is_refused_for_deletion(job):
             self.counts["cache.job.refused_for_deletion"] += 1
+        elif kinds & DELAY_EVENT_KINDS and has_only_cache_timeout(job):
+            self.counts["cache.job.timed_out"] += 1
         elif exit_code != job.get("command_code") or has_warning:
             self.counts[f"cache.error.{'warning' if exit_code == 0 else exit_code}"] += 1
             expected_codes = {job.get("command_code"), *OUTAGE_EXIT_CODES}
             if "loss" in kinds or self._has_unlisted_faults:
                 expected_codes.add(EXIT_CODES["lost"])
-            has_fault = self._has_unlisted_faults or kinds - {"kill"}
+            has_fault = self._has_unlisted_faults or kinds & ERROR_EVENT_KINDS
             if exit_code not in expected_codes or not has_fault:
                 self._add_violation("unexplained_error", job, "no fault permits this")
 

@@ -104,7 +104,7 @@ class CacheWorkload:
         directory, result_path = host.make_path("cache"), host.make_path("result.json")
         cache = f"{','.join(keys)}:{directory}{'' if saves else ':no-save'}"
         self._add_fields(name, keys=keys, saves=saves, invoke_time=read_clock())
-        process, log_path = host.spawn(
+        process, log_path = host.use_default_cache_timeout().spawn(
             "run", "--cache", cache, "--size", 24 * self._load.max_file_size + (8 << 20),
             "--result-file", result_path, "--", sys.executable, "-S", cache_job.__file__,
             directory, self._history.cache_records_path, name, self._load.max_file_size,

@@ -106,6 +106,13 @@ class Cluster:
         view.environment = {**self.environment, "RAMVOL_TENANT": tenant_name}
         return view
 
+    def use_default_cache_timeout(self) -> "Cluster":
+        """Return a view of this cluster whose jobs wait for a cache only as long as users' do."""
+        view = copy.copy(self)
+        view.environment = dict(self.environment)
+        del view.environment["RAMVOL_CACHE_TIMEOUT"]
+        return view
+
     def make_path(self, suffix: str) -> Path:
         """Return an unused path in the cluster directory, short enough for a Unix socket."""
         return self.directory / f"{next(self._file_numbers)}-{suffix}"

@@ -5,9 +5,23 @@ import pytest
 from harness.programs import BUILD_DIRECTORY, run_command
 
 
-def mark_known_issue(reason: str, is_affected: bool = True) -> pytest.MarkDecorator:
-    """Expect a failure if `is_affected`. Many of these bugs are races, so a pass is no error."""
-    return pytest.mark.xfail(is_affected, reason=reason, strict=False)
+def mark_known_issue(
+    reason: str, *, failure: str = "", is_affected: bool = True
+) -> pytest.MarkDecorator:
+    """If `is_affected`, expect the one failure whose statement or message contains `failure`.
+
+    Many of these bugs are races, so a pass is no error.
+    """
+    return pytest.mark.xfail(is_affected, reason=reason, strict=False).with_args(failure=failure)
+
+
+def is_known_failure(item: pytest.Item, call: pytest.CallInfo[None]) -> bool:
+    """For a test with that mark, which has raised an exception."""
+    assert call.excinfo
+    statements = [str(entry.statement) for entry in call.excinfo.traceback]
+    text = "\n".join([*statements, call.excinfo.exconly()])
+    marks = item.iter_markers("xfail")
+    return call.when == "call" and any(mark.kwargs["failure"] in text for mark in marks)
 
 
 def run_disabled_test(program_name: str, test_name: str) -> None:
@@ -16,7 +30,9 @@ def run_disabled_test(program_name: str, test_name: str) -> None:
         BUILD_DIRECTORY / "tests" / program_name,
         "--gtest_also_run_disabled_tests",
         f"--gtest_filter={test_name}",
+        check=False,
         timeout=280,
     )
     if b"[ RUN      ]" not in result.stdout:
         pytest.exit(f"{program_name} has no test that matches {test_name}")
+    assert result.returncode == 0, (result.stdout + result.stderr).decode(errors="replace")
