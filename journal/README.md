@@ -58,6 +58,11 @@ the code of its time; [docs](../docs) describe the current product.
 - [A mount of its own for private directories](design/private-mount.md)
 - [The private mount lost what the writer keeps](bugs/private-mount-lost-direct-reads.md)
 - [A late reply restored a directory's old attributes](bugs/late-reply-restored-directory-times.md)
+- [A private mount's attribute cache without a clock](design/private-attributes.md)
+- [The two copies of a file in the private mount of 0.4.0](bugs/private-mount-had-two-copies.md)
+- [In a cache, `link` failed after a delayed `unlink`](bugs/link-failed-after-delayed-unlink.md)
+- [A mapped store undid a direct write](bugs/store-undid-direct-write.md)
+- [Each change visited every open, unlinked file](bugs/changes-visited-open-orphans.md)
 - [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
 - [The importer, and tar streams](design/import-and-export.md)
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)

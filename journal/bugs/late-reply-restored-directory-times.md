@@ -22,3 +22,8 @@ The only notification that makes the kernel discard a directory's reply also inv
 It was removed, because it does not close the race either. The kernel applies the reply to a `SETATTR` or a `LINK` in every case, and only an applied reply ends a timeout. So those calls would have to wait until the timeout has ended, or no attribute could be cached.
 A `stat` beside a `chmod` got the time from before a `write` once in 15,000 attempts; `test_stat_beside_chmod_never_returns_the_time_before_a_write` is expected to fail. For a directory, the window was never hit.
 The cure is in the kernel: `fuse_change_attributes_common` should clear the mask last.
+
+The race of a `write` and a `chmod` has [since been closed](../design/private-attributes.md), by ending the timeout before the write.
+
+An independent tester found the late reply again in 0.4.0, and once saw a file's change time stay old. That is the same race beside a rename or a change of an extended attribute.
+`test_late_reply_does_not_restore_the_change_time_of_a_file` forces it.

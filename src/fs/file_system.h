@@ -106,6 +106,8 @@ class FileSystem {
   void allocate_range(const Caller& caller, InodeId inode_id, std::uint64_t offset,
                       std::uint64_t length, AllocateMode mode, ChangeCallback callback);
 
+  // A writer must call it whenever FileSystemOptions::get_inode_use has a new result for an inode.
+  void record_use_change(InodeId inode_id) { writer_->record_use_change(inode_id); }
   // Frees the closed files that were unlinked before orphan_grace_period, since a seal would keep
   // them for good. Does nothing while a reader may have one open. await_changes() sends this.
   void delete_old_orphans();

@@ -272,6 +272,24 @@ def wait_for_fault(pid):
     wait_until_blocked_in(pid, PAGE_FAULT_WAIT + "|request_wait_answer|fuse_flush|rwsem")
 
 
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_direct_write_survives_a_store_to_its_page(cluster, writer, access_mode):
+    """The page is mapped after the kernel has dropped it, while it faults in the write's buffer."""
+    path, data = writer.path / "file", b"w" * 512
+    path.write_bytes(b"o" * PAGE_SIZE)
+    with (
+        map_source_file(cluster, data) as (mount, source), contextlib.ExitStack() as exit_stack,
+        open(os.open(path, access_mode | os.O_DIRECT), "wb", 0) as file,
+    ):
+        with pause_processes(mount.get_processes()):
+            pid = fork_call(lambda: file.write(source))
+            wait_until_blocked_in(pid, PAGE_FAULT_WAIT)
+            mapped_file = exit_stack.enter_context(open(path, "r+b"))
+            exit_stack.enter_context(mmap.mmap(mapped_file.fileno(), 0))[-1] = ord("s")
+        assert wait_for_exit_code(pid) == 0
+    assert read_saved_files(cluster, "file") == [data.ljust(PAGE_SIZE - 1, b"o") + b"s"]
+
+
 def test_direct_append_completes_beside_a_fault_on_its_first_page(cluster, writer):
     """The write ends by dropping that page, so its read must not wait for the write to end."""
 

@@ -23,13 +23,14 @@ PAGE_SIZE = 4096
 IN_ACCESS, IN_CLOSE_NOWRITE, IN_OPEN = 0x1, 0x10, 0x20
 
 
-def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader):
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_DIRECT, os.O_RDWR | os.O_DIRECT])
+def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader, flags):
     offset, length, values = 100, 8192, itertools.cycle(range(1, 256))
 
     def overwrite_range():
         os.pwrite(output.fileno(), bytes([next(values)]) * length, offset)
 
-    with open(writer.path / "file", "wb") as output:
+    with open(os.open(writer.path / "file", flags | os.O_CREAT), "wb") as output:
         output.truncate(2 * length)
         with open(reader.path / "file", "rb") as file, repeat_in_processes(overwrite_range, 1):
             for _ in range(scale_count(2000)):

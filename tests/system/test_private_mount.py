@@ -64,7 +64,6 @@ def test_repeated_queries_send_no_request(private):
     (private.path / "a").mkdir()
     (private.path / "a/file").write_bytes(b"data")
     (private.path / "a/link").symlink_to("file")
-    time.sleep(0.1)  # The timeout of the file's creation ends.
     descriptor = os.open(private.path / "a/file", os.O_RDONLY)
     listed_descriptor = os.open(private.path / "a", os.O_RDONLY)
     for _ in range(3):
@@ -203,38 +202,87 @@ def test_stat_beside_another_never_returns_the_time_before_a_write(private, is_n
                 path.unlink()
 
 
-def test_late_reply_does_not_restore_the_attributes_of_a_directory(private):
-    """The query is answered first, but its thread gets no CPU until the change has returned."""
+def change_beside_late_reply(private, path, change):
+    """A query of `path` is answered first, but its thread gets no CPU until `change` has returned.
+    The kernel must lack valid times, or it sends no query."""
 
     def query_on_busy_cpu():
         os.sched_setaffinity(0, cpus)
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         stop_and_call(os.fstat, descriptor)
 
-    path, cpus = private.path / "parent", [max(os.sched_getaffinity(0))]
-    path.mkdir()
+    cpus = [max(os.sched_getaffinity(0))]
     with close_on_exit(os.open(path, os.O_PATH)) as descriptor:
-        for _ in range(3):
-            (path / "child").mkdir()  # The kernel then lacks valid times.
-            pids = [fork_call(query_on_busy_cpu),
-                    fork_call(lambda: stop_and_call(os.rmdir, path / "child"))]
-            with contextlib.ExitStack() as exit_stack:
-                with pause_processes([private.process]):
-                    for pid in pids:
-                        os.waitpid(pid, os.WUNTRACED)
-                        os.kill(pid, signal.SIGCONT)
-                        wait_until_blocked_in(pid, "request_wait_answer")
-                    exit_stack.enter_context(
-                        repeat_in_processes(lambda: os.sched_setaffinity(0, cpus), 3)
-                    )
-                    time.sleep(0.1)  # They reach that CPU.
-                assert wait_for_exit_code(pids[1]) == 0
-            assert wait_for_exit_code(pids[0]) == 0
-            assert path.stat().st_nlink == 2
+        pids = [fork_call(query_on_busy_cpu), fork_call(lambda: stop_and_call(change))]
+        with contextlib.ExitStack() as exit_stack:
+            with pause_processes([private.process]):
+                for pid in pids:
+                    os.waitpid(pid, os.WUNTRACED)
+                    os.kill(pid, signal.SIGCONT)
+                    wait_until_blocked_in(pid, "request_wait_answer")
+                exit_stack.enter_context(
+                    repeat_in_processes(lambda: os.sched_setaffinity(0, cpus), 3)
+                )
+                time.sleep(0.1)  # They reach that CPU.
+            assert wait_for_exit_code(pids[1]) == 0
+        assert wait_for_exit_code(pids[0]) == 0
 
 
-@mark_known_issue("about one in 15,000 times, a stat beside a chmod returns earlier times")
-def test_stat_beside_chmod_never_returns_the_time_before_a_write(private):
+def test_late_reply_does_not_restore_the_attributes_of_a_directory(private):
+    path = private.path / "parent"
+    path.mkdir()
+    for _ in range(3):
+        (path / "child").mkdir()
+        change_beside_late_reply(private, path, (path / "child").rmdir)
+        assert path.stat().st_nlink == 2
+
+
+def test_late_reply_does_not_restore_the_change_time_of_a_file(private):
+    path = private.path / "file"
+    path.write_bytes(b"data")
+    with open(path, "rb") as file:
+        for name in "abc":
+            old_time = [os.fstat(file.fileno()) for _ in range(5)][-1].st_ctime_ns
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            os.pread(file.fileno(), 1, 0)  # It invalidates the access time.
+            time.sleep(0.02)  # Changes within one tick can share a time.
+            change_beside_late_reply(private, path, lambda: path.rename(path.with_name(name)))
+            path = path.with_name(name)
+            assert path.stat().st_ctime_ns > old_time
+
+
+def test_link_succeeds_after_a_delayed_unlink_of_another_name(cluster, private):
+    """The reply to the unlink waits for buffer space, while queries show the new link count."""
+
+    def fill_buffer():
+        data = bytes(MIB)
+        while True:
+            for index in range(6):
+                os.pwrite(filler.fileno(), data, index * MIB)
+                written_counts[0] += 1
+
+    path, other_path = private.path / "store/file", private.path / "project/file"
+    for directory in (path.parent, other_path.parent):
+        directory.mkdir()
+    path.write_bytes(b"data")
+    os.link(path, other_path)
+    written_counts = memoryview(mmap.mmap(-1, 8)).cast("q")
+    with open(private.path / "filler", "wb") as filler, contextlib.ExitStack() as exit_stack:
+        with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
+            exit_stack.enter_context(repeat_in_processes(fill_buffer, 1))
+            wait_until(lambda: written_counts[0] >= 63, "the buffer was full", 60)
+            time.sleep(0.2)
+            pid = fork_call(other_path.unlink)
+            wait_until_blocked_in(pid, "request_wait_answer")
+            time.sleep(1.2)
+            wait_until(lambda: path.stat().st_nlink == 1, "the name was removed")
+            assert [path.stat().st_nlink for _ in range(5)] == [1] * 5
+        assert wait_for_exit_code(pid) == 0
+    os.link(path, other_path)
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_stat_beside_chmod_never_returns_the_time_before_a_write(private, mode):
     def query_status():
         min_time = times[0]
         times[1] += path.stat().st_mtime_ns < min_time
@@ -246,9 +294,41 @@ def test_stat_beside_chmod_never_returns_the_time_before_a_write(private):
             for _ in range(scale_count(3000)):
                 os.utime(clock.fileno())
                 start_time = os.fstat(clock.fileno()).st_mtime_ns
-                path.write_bytes(b"data")
+                with open(path, mode) as file:
+                    file.write(b"data")
                 times[0] = start_time
                 path.chmod(0o644)
+    assert times[1] == 0
+
+
+def test_write_follows_the_end_of_the_timeout_of_its_file(private):
+    """Otherwise no reply could be applied safely, so the attributes would never be cached again."""
+    path = private.path / "file"
+    for size in range(1, 4):
+        with open(path, "ab") as file:
+            file.write(b"x")
+        with close_on_exit(os.open(path, os.O_PATH)) as descriptor:
+            assert [os.fstat(descriptor).st_size for _ in range(5)] == [size] * 5
+            with pause_processes([private.process]):
+                assert_completes(lambda: os.fstat(descriptor))
+
+
+@mark_known_issue(
+    "rarely, a stat beside another returns a directory's time before its last change",
+    failure="times[1] == 0",
+)
+def test_stat_never_returns_the_time_before_a_change_of_a_directory(private):
+    def query_status():
+        min_time = times[0]
+        times[1] += os.fstat(descriptor).st_mtime_ns < min_time
+
+    path, times = private.path / "parent", memoryview(mmap.mmap(-1, 16)).cast("q")
+    path.mkdir()
+    with close_on_exit(os.open(path, os.O_PATH)) as descriptor:
+        with repeat_in_processes(query_status, 3):
+            for index in range(scale_count(3000)):
+                (path / str(index)).mkdir()
+                times[0] = (path / str(index)).stat().st_mtime_ns
     assert times[1] == 0
 
 

@@ -42,6 +42,7 @@ from test_file_posix import (  # noqa: F401
 from test_file_store_order import (  # noqa: F401
     test_append_survives_a_write_back_before_the_mount_reads_it,
     test_append_survives_a_write_back_between_its_requests,
+    test_direct_write_survives_a_store_to_its_page,
 )
 from test_file_writer_cache import (  # noqa: F401
     test_every_byte_below_the_size_is_readable_beside_an_append,

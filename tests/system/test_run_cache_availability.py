@@ -75,6 +75,17 @@ def test_job_after_one_that_has_filled_the_cache_starts_empty(cluster):
     assert run_script(cluster, "main", "ls")[0].stdout == b"second\n"
 
 
+def test_job_after_one_whose_stores_have_filled_the_cache_starts_empty(cluster):
+    script = (
+        """python3 -c 'import mmap; file = open("new", "w+b"); file.truncate(5000000);"""
+        """mapping = mmap.mmap(file.fileno(), 0); mapping[:] = b"x" * 5000000; mapping.flush()'"""
+    )
+    run_script(cluster, "main", "head -c 5000000 /dev/urandom > old")
+    assert run_script(cluster, "main", script)[0].returncode != 0
+    result, cache = run_script(cluster, "main", script)
+    assert (result.returncode, cache["restored_key"]) == (0, None)
+
+
 @pytest.mark.parametrize("script", [
     "fallocate -l 1G new || true",
     "fallocate -l 1G new",

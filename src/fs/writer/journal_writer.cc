@@ -299,7 +299,9 @@ void JournalWriter::apply_transaction(Transaction& transaction) {
   checkpointer_.finish_change(records, max_added_bytes);
   if (const std::optional<InodeId> orphaned_id = transaction.orphaned_id) {
     orphans_.add_orphan(*orphaned_id, /*is_private=*/*orphaned_id >= first_unseen_inode_id_);
+    used_orphans_.add_orphan(*orphaned_id);
   }
+  used_orphans_.record_change(transaction.inode_id);
   update_usage_record();
 }
 
@@ -319,14 +321,18 @@ void JournalWriter::add_directory_barriers(const Transaction& transaction) {
   unlinked_ids_.clear();
 }
 
+void JournalWriter::add_unnamed_file(InodeId inode_id) {
+  orphans_.add_unnamed_file(inode_id);
+  used_orphans_.add_orphan(inode_id);
+}
+
+void JournalWriter::record_use_change(InodeId inode_id) {
+  orphans_.record_use_change(inode_id);
+  used_orphans_.record_change(inode_id);
+}
+
 TreeSize JournalWriter::get_size_with_orphans(InodeUse min_use) {
-  TreeSize size = get_tree().get_named_size();
-  for (const InodeId inode_id : orphans_.update_used_ids()) {
-    if (options_.get_inode_use(inode_id) >= min_use) {
-      size.add_inode(get_tree().get_inode(inode_id));
-    }
-  }
-  return size;
+  return used_orphans_.add_sizes(get_tree().get_named_size(), min_use);
 }
 
 TreeSize JournalWriter::get_used_size() {

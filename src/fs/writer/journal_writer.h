@@ -10,6 +10,7 @@
 #include "fs/writer/data_reader.h"
 #include "fs/writer/orphan_queue.h"
 #include "fs/writer/space_budget.h"
+#include "fs/writer/used_orphans.h"
 #include "wire/layers.h"
 
 namespace ramvol {
@@ -39,7 +40,9 @@ class JournalWriter {
   void copy_inherited_pages(const Extent& range, Bytes data);
 
   // Lets the writer delete a new unnamed file as soon as it is unused.
-  void add_unnamed_file(InodeId inode_id) { orphans_.add_unnamed_file(inode_id); }
+  void add_unnamed_file(InodeId inode_id);
+  // See FileSystem::record_use_change().
+  void record_use_change(InodeId inode_id);
   // See OrphanQueue::take_closed_orphans().
   void delete_orphans(bool keeps_recent_orphans);
 
@@ -122,6 +125,7 @@ class JournalWriter {
   Checkpointer checkpointer_;
   OrphanReaders orphan_readers_{channel_, pipeline_, state_.tree, options_.may_have_readers()};
   OrphanQueue orphans_;
+  UsedOrphans used_orphans_{state_.tree, options_};
   std::uint64_t last_sequence_ = 0;  // The batch of the last transaction.
   // No reader can have seen this inode or a later one: it is from that batch, or from any batch of
   // a private volume's writer.

@@ -15,7 +15,7 @@ OrphanQueue::OrphanQueue(const FileTree& tree, const FileSystemOptions& options,
   const Time grace_end_time = options_.get_time() + options_.orphan_grace_period;
   for (const InodeId inode_id : tree_.get_orphan_ids()) {
     if (tree_.get_inode(inode_id).is_unnamed()) {
-      unnamed_ids_.insert(inode_id);
+      add_unnamed_file(inode_id);
       continue;
     }
     const Duration unlink_time =
@@ -33,24 +33,32 @@ void OrphanQueue::add_orphan(InodeId inode_id, bool is_private) {
   } else {
     readers_.add_orphan(inode_id);
   }
-  if (is_in_use(inode_id)) {
-    used_ids_.insert(inode_id);
-  }
 }
 
 void OrphanQueue::add_unnamed_file(InodeId inode_id) {
   unnamed_ids_.insert(inode_id);
-  used_ids_.insert(inode_id);
+  unchecked_unnamed_ids_.insert(inode_id);
 }
 
 void OrphanQueue::remove_unnamed_file(InodeId inode_id) {
   unnamed_ids_.erase(inode_id);
-  used_ids_.erase(inode_id);
+  unchecked_unnamed_ids_.erase(inode_id);
 }
 
-std::optional<InodeId> OrphanQueue::take_unnamed_file(InodeUse max_use, InodeId excluded_id) {
-  for (const InodeId inode_id : unnamed_ids_) {
-    if (inode_id != excluded_id && options_.get_inode_use(inode_id) <= max_use) {
+void OrphanQueue::record_use_change(InodeId inode_id) {
+  if (unnamed_ids_.contains(inode_id)) {
+    unchecked_unnamed_ids_.insert(inode_id);
+  }
+}
+
+std::optional<InodeId> OrphanQueue::take_unnamed_file(InodeId excluded_id) {
+  for (auto entry = unchecked_unnamed_ids_.begin(); entry != unchecked_unnamed_ids_.end();) {
+    const InodeId inode_id = *entry;
+    if (inode_id == excluded_id) {
+      ++entry;
+    } else if (is_in_use(inode_id)) {
+      entry = unchecked_unnamed_ids_.erase(entry);
+    } else {
       remove_unnamed_file(inode_id);
       return inode_id;
     }
@@ -63,11 +71,10 @@ std::optional<InodeId> OrphanQueue::take_private_orphan() {
     const AgeKey key = private_orphans_.back();
     private_orphans_.pop_back();
     if (options_.get_inode_use(key.second) == InodeUse::kUnused && recent_orphans_.erase(key) > 0) {
-      used_ids_.erase(key.second);
       return key.second;
     }
   }
-  return take_unnamed_file(InodeUse::kUnused);
+  return take_unnamed_file();
 }
 
 bool OrphanQueue::is_in_use(InodeId inode_id) const {
@@ -75,7 +82,7 @@ bool OrphanQueue::is_in_use(InodeId inode_id) const {
 }
 
 std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
-  std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kUnused, excluded_id);
+  std::optional<InodeId> inode_id = take_unnamed_file(excluded_id);
   if (inode_id) {
     return inode_id;
   }
@@ -98,7 +105,6 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
   if (recent != recent_orphans_.end() && is_deletable(recent->second)) {
     inode_id = recent->second;
     recent_orphans_.erase(recent);
-    used_ids_.erase(*inode_id);
   }
   return inode_id;
 }
@@ -113,7 +119,6 @@ std::optional<InodeId> OrphanQueue::take_revocable_orphan(InodeId excluded_id) {
       if (const InodeId inode_id = key.second;
           inode_id != excluded_id && !is_in_use(inode_id) && readers_.get_use(inode_id) == use) {
         recent_orphans_.erase(AgeKey(key));
-        used_ids_.erase(inode_id);
         return inode_id;
       }
     }
@@ -123,8 +128,10 @@ std::optional<InodeId> OrphanQueue::take_revocable_orphan(InodeId excluded_id) {
 
 std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans) {
   std::vector<InodeId> inode_ids;
-  while (const std::optional<InodeId> inode_id = take_unnamed_file(InodeUse::kReferenced)) {
-    inode_ids.push_back(*inode_id);
+  std::ranges::copy_if(unnamed_ids_, std::back_inserter(inode_ids),
+                       [&](InodeId id) { return options_.get_inode_use(id) != InodeUse::kOpen; });
+  for (const InodeId inode_id : inode_ids) {
+    remove_unnamed_file(inode_id);
   }
   for (const auto& [key, page_count] : std::exchange(old_page_counts_, {})) {
     inode_ids.push_back(key.second);
@@ -135,7 +142,6 @@ std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans)
     if (key.first > max_end_time || options_.get_inode_use(key.second) == InodeUse::kOpen) {
       return false;
     }
-    used_ids_.erase(key.second);
     inode_ids.push_back(key.second);
     return true;
   });
@@ -155,7 +161,6 @@ std::optional<InodeId> OrphanQueue::take_excess_orphan() {
     recent_orphans_.emplace(options_.get_time() + options_.orphan_grace_period, key.second);
     return std::nullopt;
   }
-  used_ids_.erase(key.second);
   const std::uint64_t page_count = tree_.get_inode(key.second).pages.get_page_count();
   old_page_counts_.emplace(key, page_count);
   old_orphans_by_size_.emplace(page_count, key);
@@ -166,11 +171,6 @@ std::optional<InodeId> OrphanQueue::take_excess_orphan() {
   old_orphans_by_size_.erase(old_orphans_by_size_.begin());
   old_page_counts_.erase(smallest);
   return smallest.second;
-}
-
-const absl::btree_set<InodeId>& OrphanQueue::update_used_ids() {
-  absl::erase_if(used_ids_, [&](InodeId id) { return !is_in_use(id); });
-  return used_ids_;
 }
 
 }  // namespace ramvol

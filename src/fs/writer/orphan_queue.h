@@ -29,6 +29,8 @@ class OrphanQueue {
   // A file that was created without a name stays private until it gets one.
   void add_unnamed_file(InodeId inode_id);
   void remove_unnamed_file(InodeId inode_id);
+  // See FileSystem::record_use_change().
+  void record_use_change(InodeId inode_id);
 
   // Each of these removes an orphan from the queue, and the caller must delete it.
 
@@ -50,15 +52,13 @@ class OrphanQueue {
 
   // Returns when take_excess_orphan() has work to do.
   [[nodiscard]] Time get_excess_time() const;
-  // Returns the orphans that have been in use since their unlink.
-  const absl::btree_set<InodeId>& update_used_ids();
 
  private:
   using AgeKey = std::pair<Time, InodeId>;           // The time is the end of the grace period.
   using SizeKey = std::pair<std::uint64_t, AgeKey>;  // Starts with the page count.
 
   [[nodiscard]] bool is_in_use(InodeId inode_id) const;
-  std::optional<InodeId> take_unnamed_file(InodeUse max_use, InodeId excluded_id = 0);
+  std::optional<InodeId> take_unnamed_file(InodeId excluded_id = 0);
 
   const FileTree& tree_;
   const FileSystemOptions& options_;
@@ -66,9 +66,9 @@ class OrphanQueue {
   absl::btree_set<AgeKey> recent_orphans_;
   std::vector<AgeKey> private_orphans_;
   absl::btree_set<InodeId> unnamed_ids_;
+  absl::btree_set<InodeId> unchecked_unnamed_ids_;          // The others are in use.
   absl::btree_map<AgeKey, std::uint64_t> old_page_counts_;  // The kernel does not use these.
   absl::btree_set<SizeKey> old_orphans_by_size_;
-  absl::btree_set<InodeId> used_ids_;  // May include orphans that are unused by now.
 };
 
 }  // namespace ramvol

@@ -30,35 +30,30 @@ std::uint64_t AppendGuard::get_file_size(InodeId inode_id) const {
 }
 
 // The last mapping can have ended between the copy and this request.
-bool AppendGuard::record_write(const Extent& range, bool is_direct) {
+bool AppendGuard::record_write(const Extent& range) {
   const Extent tail = get_appended_tail(range, get_file_size(range.stream_id));
   if (tail.length == 0) {
     return false;
   }
   KernelInode& inode = kernel_inodes_.get_inode(range.stream_id);
   inode.appended_tail_end = tail.offset + tail.length;
-  return is_direct || inode.is_mapped() || inode.has_last_page_write_back;
+  return inode.is_mapped() || inode.has_last_page_write_back;
 }
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
-//
-// A direct write locks no page, but drops its pages before it raises the size. That would wait for
-// a read which schedule_read() is withholding, so its bytes are always stored, which raises the
-// size.
-void AppendGuard::write_file(const Caller& caller, const Extent& range, Bytes data, bool is_direct,
+void AppendGuard::write_file(const Caller& caller, const Extent& range, Bytes data,
                              const FileSystem::ChangeCallback& callback) {
   const InodeId inode_id = range.stream_id;
   const std::uint64_t size = get_file_size(inode_id);
   const Extent tail = get_appended_tail(range, size);
   Append& append = appends_[inode_id] = {.caller = caller,
-                                         .is_direct = is_direct,
                                          .offset = range.offset,
                                          .data = {data.begin(), data.end()},
                                          .callback = callback,
                                          .tail_offset = tail.offset};
   append.tail = Bytes(append.data).subspan(tail.offset - range.offset, tail.length);
   session_.retrieve_bytes({inode_id, size - 1, 1}, [=, this](Bytes last_byte) {
-    commit_append(inode_id, is_direct || !last_byte.empty());
+    commit_append(inode_id, !last_byte.empty());
   });
 }
 
@@ -69,7 +64,7 @@ void AppendGuard::commit_append(InodeId inode_id, bool is_page_unlocked) {
     complete_append(inode_id, tl::unexpected(ENOTCONN));
     return;
   }
-  if (is_page_unlocked && !append.is_direct && append.tail.back() == std::byte{0} &&
+  if (is_page_unlocked && append.tail.back() == std::byte{0} &&
       kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
     complete_append(inode_id, tl::unexpected(EINTR));
     return;

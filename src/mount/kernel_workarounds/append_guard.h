@@ -37,10 +37,10 @@ class AppendGuard {
         thread_(std::move(thread)) {}
 
   // Call it for each FUSE_WRITE of a write(). Returns whether that needs the next method.
-  bool record_write(const Extent& range, bool is_direct);
+  bool record_write(const Extent& range);
   // Like FileSystem::write_file(). Fails with EINTR and appends nothing if the kernel may have
   // zeroed a part of `data`.
-  void write_file(const Caller& caller, const Extent& range, Bytes data, bool is_direct,
+  void write_file(const Caller& caller, const Extent& range, Bytes data,
                   const FileSystem::ChangeCallback& callback);
   // Returns `data` of a write-back, or a copy with the append that is valid until the next call.
   Bytes apply_append(InodeId inode_id, std::uint64_t offset, Bytes data);
@@ -56,7 +56,6 @@ class AppendGuard {
  private:
   struct Append {
     Caller caller;
-    bool is_direct = false;  // `data` did not pass through the kernel's pages.
     std::uint64_t offset = 0;
     std::vector<std::byte> data;
     FileSystem::ChangeCallback callback;

@@ -14,13 +14,6 @@ namespace {
 // Copying this much out of the kernel takes about as long as reading /proc.
 constexpr std::uint64_t kMaxRetrievedFileBytes = 256 * kKiB;
 
-struct PlannedWrite {
-  std::uint64_t offset = 0;
-  std::uint64_t max_length = kMaxTransferBytes;
-  // A probe would break a write lease, which only the caller's own open file can have.
-  bool may_open_file = false;
-};
-
 // A call whose offset /proc does not show, such as that of io_uring, is taken for an append.
 PlannedWrite find_planned_write(pid_t thread_id, const SystemCall& call, std::uint64_t file_size) {
   const bool is_scalar = call.number == SYS_write || call.number == SYS_pwrite64;
@@ -113,14 +106,24 @@ void FirstPageLoader::inspect_call(InodeId inode_id, pid_t thread_id, const Hand
              (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
     mount_.file_extender->check_tail(inode_id, thread_id, handler);
   } else {
-    load_first_page(inode_id, thread_id, call, handler);
+    load_first_page(inode_id, thread_id,
+                    find_planned_write(thread_id, call, get_file_size(mount_, inode_id)), handler);
   }
 }
 
-void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
+void FirstPageLoader::prepare_write(const Extent& range, pid_t thread_id, const Handler& handler) {
+  if (mount_.options.is_private) {
+    handler();
+    return;
+  }
+  load_first_page(range.stream_id, thread_id,
+                  {range.offset, range.length, /*may_open_file=*/true, /*may_have_lease=*/true},
+                  handler);
+}
+
+void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const PlannedWrite& write,
                                       const Handler& handler) {
   const std::uint64_t size = get_file_size(mount_, inode_id);
-  const PlannedWrite write = find_planned_write(thread_id, call, size);
   const std::uint64_t position = write.offset % getpagesize();
   const std::uint64_t page_offset = write.offset - position;
   if (position == 0 || write.max_length <= getpagesize() - position || page_offset >= size) {
@@ -131,7 +134,8 @@ void FirstPageLoader::load_first_page(InodeId inode_id, pid_t thread_id, const S
     mount_.file_probes->submit_task(
         [=](InodeProbe& probe) {
           std::byte byte{};
-          return probe.read_pages(inode_id, page_offset, {&byte, 1});
+          const int error = write.may_have_lease ? probe.check_write_lease(inode_id) : 0;
+          return error != 0 ? error : probe.read_pages(inode_id, page_offset, {&byte, 1});
         },
         [handler](int /*error*/) { handler(); });
   };

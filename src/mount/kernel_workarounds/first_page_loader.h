@@ -27,6 +27,14 @@ namespace ramvol {
 
 class WriterMount;
 
+struct PlannedWrite {
+  std::uint64_t offset = 0;
+  std::uint64_t max_length = kMaxTransferBytes;
+  // A probe would break a write lease, which only the caller's own open file can have.
+  bool may_open_file = false;
+  bool may_have_lease = false;  // The probe must then read the kernel's table of locks.
+};
+
 class FirstPageLoader {
  public:
   using Handler = std::function<void()>;
@@ -37,6 +45,8 @@ class FirstPageLoader {
 
   // For a query of capabilities by `thread_id`. Also calls `handler` if the page cannot be loaded.
   void prepare_change(InodeId inode_id, pid_t thread_id, const Handler& handler);
+  // The same for a write of `range` whose sender holds the inode's lock, and has copied nothing.
+  void prepare_write(const Extent& range, pid_t thread_id, const Handler& handler);
 
   // Calls `handler` once no page of the file is being stored. For each request after which its
   // sender may change pages: a query of capabilities, FUSE_SETATTR, and an open with O_RDWR.
@@ -59,7 +69,7 @@ class FirstPageLoader {
 
   void load_last_page(InodeId inode_id, pid_t thread_id, const Handler& handler);
   void inspect_call(InodeId inode_id, pid_t thread_id, const Handler& handler);
-  void load_first_page(InodeId inode_id, pid_t thread_id, const SystemCall& call,
+  void load_first_page(InodeId inode_id, pid_t thread_id, const PlannedWrite& write,
                        const Handler& handler);
   // Calls `fallback` instead of `handler` if no store is allowed.
   void load_absent_page(InodeId inode_id, std::uint64_t page_offset, pid_t thread_id,

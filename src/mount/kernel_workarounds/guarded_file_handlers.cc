@@ -48,7 +48,12 @@ void handle_guarded_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_in
 void guard_open(const FuseRequest& request, InodeId inode_id, int open_flags) {
   WriterMount& mount = get_writer(request);
   const bool is_probe = mount.probes->find_probe(request.get_thread_id()) != nullptr;
-  const auto reply = [=] { reply_open_file(request, open_flags); };
+  const auto send_reply = [=] { reply_open_file(request, open_flags); };
+  const auto reply = [=, &mount] {
+    is_probe || (open_flags & O_ACCMODE) == O_RDONLY
+        ? send_reply()
+        : mount.prepare_writable_open(inode_id, open_flags, send_reply);
+  };
   if (const FileResult<void> result = open_inode(request, inode_id, open_flags, is_probe);
       !result) {
     request.reply_error(result.error());

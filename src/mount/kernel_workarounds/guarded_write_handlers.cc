@@ -62,21 +62,31 @@ void guard_write(const FuseRequest& request, const Extent& range, Bytes data,
   if (!mount.refuses_reads) {
     populate_write_buffer(request, range);
   }
-  const bool is_direct = file_info.lock_owner != 0;  // O_DIRECT can fall back to the page cache.
-  if (mount.refuses_reads || !mount.append_guard ||
-      !mount.append_guard->record_write(range, is_direct)) {
+  if (mount.refuses_reads || !mount.append_guard || !mount.append_guard->record_write(range)) {
     write_file_data(request, range, data, file_info.flags);
     return;
   }
   const Caller caller = begin_write(request, range, file_info.flags);
-  mount.append_guard->write_file(caller, range, data, is_direct,
+  mount.append_guard->write_file(caller, range, data,
                                  std::bind_front(complete_write, request, caller, range));
+}
+
+// A page that is read during a direct write lacks its bytes, and a store to that page would write
+// the old ones back. If none are accepted, the kernel repeats the call through its pages, of which
+// it has just dropped the first.
+void redirect_write_to_pages(const FuseRequest& request, const Extent& range) {
+  get_writer(request).first_page_loader->prepare_write(
+      range, request.get_thread_id(), [request] { request.reply_written_length(0); });
 }
 
 void handle_guarded_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data,
                           std::size_t length, off_t offset, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const Extent range{inode_id, static_cast<std::uint64_t>(offset), length};
+  if (file_info->lock_owner != 0) {  // Only a direct write has a lock owner.
+    redirect_write_to_pages(request, range);
+    return;
+  }
   const Bytes bytes = to_bytes({data, length});
   WriterMount& mount = get_writer(request);
   mount.first_page_loader->cancel_store(range);

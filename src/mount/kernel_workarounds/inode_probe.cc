@@ -367,6 +367,11 @@ int InodeProbe::evict_pages(const Extent& range) {
   });
 }
 
+int InodeProbe::query_file_status(InodeId inode_id) {
+  const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
+  return file ? refresh_status(file->get()) : file.error();
+}
+
 std::optional<std::uint64_t> InodeProbe::read_kernel_size(InodeId inode_id) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
   return file ? std::optional(read_kernel_status(file->get()).stx_size) : std::nullopt;

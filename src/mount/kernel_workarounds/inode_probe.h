@@ -106,6 +106,8 @@ class InodeProbe {
   int evict_pages(const Extent& range);
   // `thread_id` is that of this thread for the duration of the write-back, and then 0.
   int write_back_range(const Extent& range, std::atomic<pid_t>& thread_id);
+  // Sends a FUSE_GETATTR, after the kernel has discarded the replies to earlier ones.
+  int query_file_status(InodeId inode_id);
   // Also makes the kernel discard the replies to earlier requests for the file's attributes.
   std::optional<std::uint64_t> read_kernel_size(InodeId inode_id);
 

@@ -58,7 +58,7 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
     reply_probe_status(request, *probe, mount.file_system->get_known_status(inode_id));
   };
   if (probe->get_dropped_inode_id() != inode_id) {
-    if (inode_id != kRootInodeId) {  // Only a drop may change the time in a writer's kernel.
+    if (!mount.may_apply_probe_status(inode_id)) {
       mount.session->invalidate_attributes(inode_id);
     }
     reply();

@@ -1,139 +1,114 @@
-// Decides for how long the kernel may cache the attributes of one inode. Performs no I/O.
+// Decides whether the kernel may cache the attributes of one inode. Performs no I/O, and reads no
+// clock: each state is left only for a request that proves the next one.
 //
 // After a change, the kernel marks the inode's times as invalid, but keeps their timeout. That has
-// two races, which docs/design/private-mounts.md describes:
+// three races, which docs/design/private-mounts.md describes:
 //
-// - A change of a directory, a rename or a change of an extended attribute does not make the kernel
-//   discard an earlier reply. A thread that applies one late would restore the old values.
+// - Most changes do not make the kernel discard an earlier reply. A thread that applies one late
+//   would restore the old values.
 // - The kernel applies a reply by first clearing that mark and then storing the times, and stat()
 //   reads both without a lock. So a file's new values reach the kernel only while no timeout runs,
 //   and only a later reply gives them one. For a directory, that would cost each path a request.
+// - The kernel decrements its link count after the reply to an unlink. If it had applied the new
+//   count by then, it would reach 0 too early, and refuse link().
 #pragma once
 
 #include <sys/types.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
 
-#include "base/time.h"
-
 namespace ramvol {
 
-class AttributeValidity {
+// For any inode but a directory. A `thread_id` of 0 can be any thread.
+class FileAttributeValidity {
  public:
-  // For this long, a file that is overwritten costs a request for each stat() and open().
-  static constexpr Duration kFileTimeout = 60s;
-  // The kernel rounds it up to one or two ticks, which covers the permission check of the creator.
-  static constexpr Duration kCreationTimeout = 1ns;
-
-  // The thread that gets a reply, or 0 if it is unknown, and the longest timeout for that reply.
-  struct Grant {
-    pid_t thread_id = 0;
-    Duration timeout{};
-  };
-
   struct Reply {
-    Duration timeout{};
+    bool has_timeout = false;
     bool must_be_discarded = false;  // Its receiver still gets the values.
   };
 
   // For a reply that the kernel discards if the attributes were invalidated since its request.
-  Reply plan_query_reply(const Grant& grant, Time now) {
-    if (state_ == State::kModified && now < expiry_time_) {
-      return {.must_be_discarded = true};
+  // `may_cache` is false while a change can be in progress.
+  Reply plan_reply(bool may_cache) {
+    if (may_cache && state_ == State::kStored) {
+      state_ = State::kCached;
     }
-    return {.timeout = select_timeout(grant, now)};
+    return {.has_timeout = may_cache && state_ == State::kCached,
+            .must_be_discarded = state_ == State::kFrozen};
   }
 
-  // For a reply to FUSE_SETATTR or FUSE_LINK. The kernel always applies it, and its sender holds
-  // the inode's lock, so it has every earlier write.
-  Duration plan_change_reply(const Grant& grant, Time now) {
-    expiry_time_ = {};
-    const Duration timeout = select_timeout(grant, now);
-    if (state_ == State::kModified) {
-      begin_storing(grant.thread_id, now);
+  // Replaces that for FUSE_GETATTR. The first query of a thread is discarded, and with it each
+  // reply from before the change. Its second one began after that, so its third one proves that the
+  // kernel has stored the current values.
+  Reply plan_query_reply(bool may_cache, pid_t thread_id) {
+    if (state_ != State::kModified || !may_cache || thread_id == 0) {
+      return plan_reply(may_cache);
     }
-    return timeout;
+    query_count_ =
+        std::exchange(querying_thread_id_, thread_id) == thread_id ? query_count_ + 1 : 1;
+    if (query_count_ < kProvingQueryCount) {
+      return {.must_be_discarded = query_count_ == 1};
+    }
+    state_ = State::kStored;
+    return plan_reply(may_cache);
   }
 
-  // Replaces both for a directory.
-  Duration plan_directory_reply(const Grant& grant) {
-    record_receiver(grant.thread_id);
-    return grant.timeout;
-  }
-
-  // The first write shows that the creator has applied the reply, whose timeout has then begun.
-  void record_creation() { state_ = State::kCreated; }
-
-  void record_modification(Time now) {
-    expiry_time_ = state_ == State::kCreated ? now + kMaxCreationValidity : expiry_time_;
+  // For a reply without a timeout that the kernel always applies, and whose receiver holds the
+  // inode's lock. It ends the previous timeout, and follows every earlier unlink.
+  void record_applied_reply() {
     state_ = State::kModified;
+    querying_thread_id_ = 0;
   }
 
-  // For a change by `thread_id` after which the kernel would still apply an earlier reply. Returns
-  // whether one with a timeout may be on its way, so that the caller must invalidate it.
+  [[nodiscard]] bool is_cached() const { return state_ == State::kCached; }
+  // The kernel has applied a reply without a timeout while is_cached() was true.
+  void record_expiry() { state_ = is_cached() ? State::kStored : state_; }
+
+  // These two precede a change. If they return true, the caller must invalidate the attributes.
+  [[nodiscard]] bool record_modification() {
+    const bool was_cached = is_cached();
+    state_ = was_cached || state_ == State::kFrozen ? State::kFrozen : State::kModified;
+    querying_thread_id_ = 0;
+    return was_cached;
+  }
+  // For the removal of a name that is not the last one.
+  [[nodiscard]] bool record_unlink() {
+    return std::exchange(state_, State::kFrozen) == State::kCached;
+  }
+
+ private:
+  enum class State : std::uint8_t {
+    kStored,    // The kernel has the current values without a timeout, or no inode.
+    kCached,    // It has the current values, and a timeout may run.
+    kModified,  // It may have older values, and no timeout runs.
+    kFrozen,    // It may have older values, and must not apply the reply to a query.
+  };
+
+  static constexpr int kProvingQueryCount = 3;
+
+  State state_ = State::kStored;
+  pid_t querying_thread_id_ = 0;
+  int query_count_ = 0;  // The consecutive ones of that thread since the last change.
+};
+
+class DirectoryAttributeValidity {
+ public:
+  // For each reply with a timeout.
+  void record_receiver(pid_t thread_id) {
+    receiver_id_ = receiver_id_.value_or(thread_id) == thread_id ? thread_id : 0;
+  }
+
+  // Precedes a change by `thread_id`. Returns whether a reply with a timeout may be on its way, so
+  // that the caller must invalidate the attributes.
   [[nodiscard]] bool take_pending_reply(pid_t thread_id) {
     const std::optional<pid_t> receiver_id = std::exchange(receiver_id_, std::nullopt);
     return receiver_id && (thread_id == 0 || receiver_id != thread_id);
   }
 
-  // The kernel decrements its link count after the reply to an unlink. If it had applied the new
-  // count by then, it would reach 0 too early, and refuse link().
-  void record_unlink(Time now) {
-    state_ = State::kModified;
-    expiry_time_ = std::max(expiry_time_, now + kMaxResumptionDelay);
-  }
-
  private:
-  enum class State : std::uint8_t {
-    kStored,    // The kernel has the current values, or no inode.
-    kCreated,   // The same, with kCreationTimeout.
-    kModified,  // It has older ones.
-    kStoring,   // A reply without a timeout has the current ones, and may not be applied yet.
-  };
-
-  // Two ticks of the slowest timer.
-  static constexpr Duration kMaxCreationValidity = 20ms;
-  // The assumed bounds of the time between a reply and its application by the receiver.
-  static constexpr Duration kMaxResumptionDelay = 1s;
-  static constexpr Duration kMaxStoringDelay = 100ms;
-
-  void begin_storing(pid_t thread_id, Time now) {
-    state_ = State::kStoring;
-    storing_thread_id_ = thread_id;
-    storing_end_time_ = now + kMaxStoringDelay;
-  }
-
-  void record_receiver(pid_t thread_id) {
-    receiver_id_ = receiver_id_.value_or(thread_id) == thread_id ? thread_id : 0;
-  }
-
-  Duration select_timeout(const Grant& grant, Time now) {
-    if (grant.timeout == Duration()) {
-      return {};
-    }
-    if (state_ == State::kModified) {
-      begin_storing(grant.thread_id, now);
-      return {};
-    }
-    if (state_ == State::kStoring && now < storing_end_time_ &&
-        (grant.thread_id == 0 || grant.thread_id != storing_thread_id_)) {
-      return {};
-    }
-    state_ = State::kStored;
-    expiry_time_ = now + grant.timeout + kMaxResumptionDelay;
-    record_receiver(grant.thread_id);
-    return grant.timeout;
-  }
-
-  Time expiry_time_{};  // Of every timeout that the kernel may have.
-  Time storing_end_time_{};
-  // Of the replies with a timeout since take_pending_reply(). 0 stands for several threads.
-  std::optional<pid_t> receiver_id_;
-  pid_t storing_thread_id_ = 0;
-  State state_ = State::kStored;
+  std::optional<pid_t> receiver_id_;  // Since take_pending_reply(). 0 stands for several threads.
 };
 
 }  // namespace ramvol

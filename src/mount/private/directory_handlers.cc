@@ -26,10 +26,10 @@ void reply_created_file(const FuseRequest& request, const FileStatus& status, in
   mount.kernel_inodes.add_open_file(status.inode_id, open_flags,
                                     mount.session->get_withdrawal_count());
   CachedInode& inode = mount.get_cached_inode(status.inode_id);
-  inode.attribute_validity.record_creation();
+  inode.file_validity.record_applied_reply();
   inode.may_be_preloaded = false;
   const fuse_file_info file_info = make_open_reply(request, open_flags | O_CREAT);
-  const fuse_entry_param entry = request.make_entry(status, AttributeValidity::kCreationTimeout);
+  const fuse_entry_param entry = request.make_entry(status, /*attribute_timeout=*/{});
   fuse_reply_create(request.get_handle(), &entry, &file_info);
 }
 
@@ -65,8 +65,8 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
 void reply_to_link(FuseRequest request, const FileStatus& status) {
   PrivateMount& mount = get_mount(request);
   mount.kernel_inodes.add_reference(status);
-  const fuse_entry_param entry = request.make_entry(
-      status, mount.select_changed_attribute_timeout(status, request.get_thread_id()));
+  mount.get_cached_inode(status.inode_id).file_validity.record_applied_reply();
+  const fuse_entry_param entry = request.make_entry(status, /*attribute_timeout=*/{});
   fuse_reply_entry(request.get_handle(), &entry);
 }
 
@@ -86,8 +86,9 @@ InodeId find_inode_id(const PrivateMount& mount, const EntryName& entry) {
 // Must precede the removal of a name of the inode, which can be 0.
 void record_removal(PrivateMount& mount, InodeId inode_id) {
   const Inode* inode = mount.file_system->get_tree().find_inode(inode_id);
-  if (inode != nullptr && !inode->directory && inode->get_status().link_count > 1) {
-    mount.get_cached_inode(inode_id).attribute_validity.record_unlink(mount.loop.get_time());
+  if (inode != nullptr && !inode->directory && inode->get_status().link_count > 1 &&
+      mount.get_cached_inode(inode_id).file_validity.record_unlink()) {
+    mount.session->invalidate_attributes(inode_id);
   }
 }
 

@@ -14,28 +14,17 @@ namespace {
 
 // `is_modified` makes KilledWrites replace the attributes that a late reply has restored.
 void record_data_change(PrivateMount& mount, InodeId inode_id) {
-  mount.get_cached_inode(inode_id).attribute_validity.record_modification(mount.loop.get_time());
+  mount.record_modification(inode_id);
   mount.kernel_inodes.get_inode(inode_id).mark_modified();
-}
-
-// The kernel's attributes are about to miss that a mapped file has no holes.
-void invalidate_block_count(PrivateMount& mount, InodeId inode_id) {
-  const FileStatus status = mount.file_system->get_known_status(inode_id).value_or(FileStatus());
-  if (status.page_count < count_pages(status.size)) {
-    mount.get_cached_inode(inode_id).attribute_validity.record_modification(mount.loop.get_time());
-    mount.session->invalidate_attributes(inode_id);
-  }
 }
 
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   PrivateMount& mount = get_mount(request);
   mount.end_preloading(inode_id);
-  if ((file_info->flags & O_ACCMODE) == O_RDWR) {
-    invalidate_block_count(mount, inode_id);
-  } else if (const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
-             (file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY && inode.open_count == 0 &&
-             !inode.has_pages) {
+  if (const KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
+      (file_info->flags & (O_ACCMODE | O_DIRECT)) == O_RDONLY && inode.open_count == 0 &&
+      !inode.has_pages) {
     mount.preloader->record_first_read(inode_id);
   }
   mount.writer_operations.open(handle, inode_id, file_info);

@@ -1,5 +1,7 @@
 #include "mount/private/private_mount.h"
 
+#include <fcntl.h>
+
 #include <utility>
 
 #include "base/error.h"
@@ -89,77 +91,105 @@ void PrivateMount::prepare_reply(const FileStatus& status, bool is_entry) {
   }
 }
 
-// A write in progress makes the kernel discard replies, so a writable file gets no timeout.
-AttributeValidity::Grant PrivateMount::plan_grant(const FileStatus& status, pid_t thread_id) {
-  const KernelInode& inode = kernel_inodes.get_inode(status.inode_id);
-  if (queued_change_count_ > 0 || (status.inode_id == kRootInodeId && observes_path_walks_) ||
-      inode.may_have_old_attributes || inode.writable_count > 0) {
-    return {thread_id};
-  }
-  return {thread_id,
-          S_ISDIR(status.mode) ? kUnlimitedCacheTimeout : AttributeValidity::kFileTimeout};
+// A write-back can change the times of a writable file at any moment. Queries pass a change that
+// waits in the file system's queue.
+bool PrivateMount::may_cache_attributes(InodeId inode_id) {
+  const KernelInode& inode = kernel_inodes.get_inode(inode_id);
+  return queued_change_count_ == 0 && (inode_id != kRootInodeId || !observes_path_walks_) &&
+         !inode.may_have_old_attributes && inode.writable_count == 0;
 }
 
 Duration PrivateMount::select_attribute_timeout(const FileStatus& status, pid_t thread_id) {
-  return plan_query_reply(status, plan_grant(status, thread_id));
+  const InodeId inode_id = status.inode_id;
+  const bool may_cache = may_cache_attributes(inode_id);
+  if (S_ISDIR(status.mode)) {
+    return select_directory_timeout(inode_id, may_cache, thread_id);
+  }
+  return prepare_file_reply(
+      inode_id, get_cached_inode(inode_id).file_validity.plan_query_reply(may_cache, thread_id));
 }
 
 // Without a timeout, the first use of the inode sends a query, during which it cannot be evicted.
 Duration PrivateMount::select_entry_attribute_timeout(const FileStatus& status, pid_t thread_id) {
-  return may_cache_evicted_attributes_ ? plan_query_reply(status, {thread_id})
-                                       : select_attribute_timeout(status, thread_id);
+  const InodeId inode_id = status.inode_id;
+  const bool may_cache = !may_cache_evicted_attributes_ && may_cache_attributes(inode_id);
+  if (S_ISDIR(status.mode)) {
+    return select_directory_timeout(inode_id, may_cache, thread_id);
+  }
+  return prepare_file_reply(inode_id,
+                            get_cached_inode(inode_id).file_validity.plan_reply(may_cache));
 }
 
-Duration PrivateMount::plan_query_reply(const FileStatus& status,
-                                        const AttributeValidity::Grant& grant) {
-  AttributeValidity& validity = get_cached_inode(status.inode_id).attribute_validity;
-  if (S_ISDIR(status.mode)) {
-    return validity.plan_directory_reply(grant);
+Duration PrivateMount::select_directory_timeout(InodeId inode_id, bool may_cache, pid_t thread_id) {
+  if (!may_cache) {
+    return {};
   }
-  const AttributeValidity::Reply reply = validity.plan_query_reply(grant, loop.get_time());
+  get_cached_inode(inode_id).directory_validity.record_receiver(thread_id);
+  return kUnlimitedCacheTimeout;
+}
+
+Duration PrivateMount::prepare_file_reply(InodeId inode_id,
+                                          const FileAttributeValidity::Reply& reply) {
   if (reply.must_be_discarded) {
-    session->invalidate_attributes(status.inode_id);
+    session->invalidate_attributes(inode_id);
   }
-  return reply.timeout;
+  return reply.has_timeout ? kUnlimitedCacheTimeout : Duration();
 }
 
-Duration PrivateMount::select_changed_attribute_timeout(const FileStatus& status, pid_t thread_id) {
-  const AttributeValidity::Grant grant = plan_grant(status, thread_id);
-  AttributeValidity& validity = get_cached_inode(status.inode_id).attribute_validity;
-  if (S_ISDIR(status.mode)) {
-    return validity.plan_directory_reply(grant);
+void PrivateMount::record_modification(InodeId inode_id) {
+  if (get_cached_inode(inode_id).file_validity.record_modification()) {
+    session->invalidate_attributes(inode_id);
   }
-  return validity.plan_change_reply(grant, loop.get_time());
 }
 
-// Queries pass a change that waits in the file system's queue, so they get no timeout meanwhile.
+// Only an applied reply ends a timeout, and it must precede the first change.
+void PrivateMount::prepare_writable_open(InodeId inode_id, int open_flags,
+                                         const std::function<void()>& reply) {
+  const auto complete = [=, this](int error) {
+    if (error == 0) {
+      get_cached_inode(inode_id).file_validity.record_expiry();
+    }
+    if ((open_flags & O_ACCMODE) == O_RDWR) {  // A mapped file has no holes, and unseen stores.
+      record_modification(inode_id);
+    }
+    reply();
+  };
+  if (get_cached_inode(inode_id).file_validity.is_cached()) {
+    file_probes->submit_task([=](InodeProbe& probe) { return probe.query_file_status(inode_id); },
+                             complete, FileProbes::Dependency::kNothing);
+  } else {
+    complete(0);
+  }
+}
+
+bool PrivateMount::may_apply_probe_status(InodeId inode_id) {
+  return inode_id == kRootInodeId || get_cached_inode(inode_id).file_validity.is_cached();
+}
+
 void PrivateMount::perform_change(pid_t thread_id, const ChangedInodeIds& inode_ids,
                                   absl::FunctionRef<void()> handler) {
-  const auto record_modifications = [this, inode_ids] {
-    for (const InodeId inode_id : inode_ids) {
-      if (const auto entry = cached_inodes_.find(inode_id); entry != cached_inodes_.end()) {
-        entry->second.attribute_validity.record_modification(loop.get_time());
-      }
-    }
-  };
-  record_modifications();
   for (const InodeId inode_id : inode_ids) {
-    if (const auto entry = cached_inodes_.find(inode_id);
-        entry != cached_inodes_.end() &&
-        entry->second.attribute_validity.take_pending_reply(thread_id)) {
+    if (inode_id == 0) {
+      continue;
+    }
+    if (inode_id != kRootInodeId && !kernel_inodes.get_inode(inode_id).is_directory) {
+      record_modification(inode_id);
+    } else if (get_cached_inode(inode_id).directory_validity.take_pending_reply(thread_id)) {
       session->invalidate_attributes(inode_id);
     }
   }
   handler();
   ++queued_change_count_;
-  file_system->await_tree([=, this] {
-    --queued_change_count_;
-    record_modifications();
-  });
+  file_system->await_tree([this] { --queued_change_count_; });
 }
 
 void PrivateMount::reply_changed_status(const FuseRequest& request, const FileStatus& status) {
-  request.send_status(status, select_changed_attribute_timeout(status, request.get_thread_id()));
+  if (S_ISDIR(status.mode)) {
+    request.send_status(status);
+    return;
+  }
+  get_cached_inode(status.inode_id).file_validity.record_applied_reply();
+  request.send_status(status, /*timeout=*/{});
 }
 
 // The kernel reads the pages again afterwards, so a hole must be in them by then.
@@ -178,9 +208,11 @@ void PrivateMount::drop_locked_pages(InodeId inode_id, HelperThread::Completion 
 // applied. That reply has an artificial modification time, and no timeout.
 void PrivateMount::replace_kernel_attributes(InodeId inode_id,
                                              const HelperThread::Completion& completion) {
+  record_modification(inode_id);
   WriterMount::drop_locked_pages(inode_id, [=, this](int error) {
-    if (const auto entry = cached_inodes_.find(inode_id); entry != cached_inodes_.end()) {
-      entry->second.attribute_validity.record_modification(loop.get_time());
+    if (const auto entry = cached_inodes_.find(inode_id);
+        entry != cached_inodes_.end() && error == 0) {
+      entry->second.file_validity.record_applied_reply();
     }
     completion(error);
   });

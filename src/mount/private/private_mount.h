@@ -20,11 +20,12 @@ namespace ramvol {
 
 // What the kernel caches of one inode, beyond its KernelInode.
 struct CachedInode {
-  AttributeValidity attribute_validity;
-  // Of a directory: its state when the reader of its cached listing opened it.
+  // Of a directory. The hash is of its state when the reader of its cached listing opened it.
+  DirectoryAttributeValidity directory_validity;
   std::uint64_t cached_listing_hash = 0;
   bool has_cached_listing_reader = false;
-  // Of a regular file.
+  // Of any other inode.
+  FileAttributeValidity file_validity;
   bool may_be_preloaded = true;  // Until its first open or change of attributes.
 };
 
@@ -40,11 +41,14 @@ class PrivateMount final : public WriterMount {
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   Duration select_attribute_timeout(const FileStatus& status, pid_t thread_id) override;
   Duration select_entry_attribute_timeout(const FileStatus& status, pid_t thread_id) override;
+  void prepare_writable_open(InodeId inode_id, int open_flags,
+                             const std::function<void()>& reply) override;
+  [[nodiscard]] bool may_apply_probe_status(InodeId inode_id) override;
   void reply_changed_status(const FuseRequest& request, const FileStatus& status) override;
   void drop_locked_pages(InodeId inode_id, HelperThread::Completion completion) override;
 
-  // Like select_attribute_timeout(), for the reply to FUSE_SETATTR or FUSE_LINK.
-  Duration select_changed_attribute_timeout(const FileStatus& status, pid_t thread_id);
+  // Precedes a change of a file's times or blocks without a reply that carries them.
+  void record_modification(InodeId inode_id);
   // Calls `handler`, which changes the times of these inodes without a reply that carries them.
   // Unused elements are 0.
   using ChangedInodeIds = std::array<InodeId, 4>;
@@ -65,8 +69,9 @@ class PrivateMount final : public WriterMount {
   PrivateMount(const MountContext& context, FileClock clock);
 
   void replace_operations(fuse_lowlevel_ops& operations) override;
-  AttributeValidity::Grant plan_grant(const FileStatus& status, pid_t thread_id);
-  Duration plan_query_reply(const FileStatus& status, const AttributeValidity::Grant& grant);
+  [[nodiscard]] bool may_cache_attributes(InodeId inode_id);
+  Duration select_directory_timeout(InodeId inode_id, bool may_cache, pid_t thread_id);
+  Duration prepare_file_reply(InodeId inode_id, const FileAttributeValidity::Reply& reply);
   void replace_kernel_attributes(InodeId inode_id, const HelperThread::Completion& completion);
 
   const bool may_cache_evicted_attributes_ = may_cache_evicted_attributes();

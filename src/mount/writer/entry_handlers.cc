@@ -13,7 +13,9 @@ namespace ramvol {
 namespace {
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
-  get_writer(FuseRequest(handle)).kernel_inodes.remove_references(inode_id, count);
+  WriterMount& mount = get_writer(FuseRequest(handle));
+  mount.kernel_inodes.remove_references(inode_id, count);
+  mount.file_system->record_use_change(inode_id);
   fuse_reply_none(handle);
 }
 

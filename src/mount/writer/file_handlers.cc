@@ -95,11 +95,13 @@ FileResult<void> open_inode(const FuseRequest& request, InodeId inode_id, int op
     store_pages(mount, *status);
   }
   mount.kernel_inodes.add_open_file(inode_id, open_flags, mount.session->get_withdrawal_count());
+  mount.file_system->record_use_change(inode_id);
   return {};
 }
 
 void release_inode(const FuseRequest& request, InodeId inode_id, int open_flags) {
   get_writer(request).kernel_inodes.remove_open_file(inode_id, open_flags);
+  request.get_file_system().record_use_change(inode_id);
 }
 
 // A read() has just asked for the attributes. A page fault relies on the deadline, like a page that

@@ -44,6 +44,15 @@ class WriterMount : public WritableMount {
   void prepare_reply(const FileStatus& status, bool is_entry) override;
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
 
+  // Calls `reply` once the FUSE_OPEN of a file that now counts as writable may be answered.
+  virtual void prepare_writable_open(InodeId /*inode_id*/, int /*open_flags*/,
+                                     const std::function<void()>& reply) {
+    reply();
+  }
+  // Returns whether the kernel may apply the reply to a probe's query that drops no pages.
+  [[nodiscard]] virtual bool may_apply_probe_status(InodeId inode_id) {
+    return inode_id == kRootInodeId;  // Only a drop may change a file's time in the kernel.
+  }
   // Answers a FUSE_SETATTR.
   virtual void reply_changed_status(const FuseRequest& request, const FileStatus& status);
   // Drops all pages of a file that is not mapped. The kernel must hold the inode's lock until

@@ -88,6 +88,7 @@ TEST(UnnamedFile, IsDeletedOnceUnusedUnlessLinked) {
   EXPECT_EQ(reader.read(closed_id), "closed");
 
   use = InodeUse::kUnused;
+  writer.file_system.record_use_change(closed_id);
   ASSERT_TRUE(writer.unlink("file"));
   EXPECT_EQ(get_error(reader.read(closed_id)), ESTALE);
   EXPECT_EQ(reader.read(linked_id), "linked");

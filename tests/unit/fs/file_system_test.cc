@@ -45,6 +45,26 @@ TEST_F(FileSystemTest, UsesOneRoundTripForEachOperation) {
   EXPECT_EQ(volume.read_count, 2);
 }
 
+TEST(OpenOrphans, AreNotVisitedByTheChangesOfOtherFiles) {
+  MemoryVolume volume(4 * kMiB);
+  std::size_t visit_count = 0;
+  const auto count_visit = [&](InodeId /*inode_id*/) {
+    ++visit_count;
+    return InodeUse::kOpen;
+  };
+  TestMount writer(volume, /*is_writer=*/true, {.get_inode_use = count_visit});
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(writer.create("unlinked"));
+    ASSERT_TRUE(writer.unlink("unlinked"));
+    ASSERT_TRUE(writer.call(&FileSystem::create_unnamed_file, kRootInodeId, S_IFREG));
+  }
+  const InodeId inode_id = writer.create("log").value().inode_id;
+
+  visit_count = 0;
+  ASSERT_TRUE(writer.write(inode_id, 0, "line"));
+  EXPECT_EQ(visit_count, 0);
+}
+
 TEST_F(FileSystemTest, ReadsSealedMetadataWithoutRoundTrip) {
   const InodeId inode_id = create_file("file", "abc");
   volume.is_sealed = true;
@@ -152,6 +172,7 @@ TEST_F(FileSystemTest, KeepsOpenOrphanEvenIfVolumeIsFull) {
   EXPECT_EQ(writer.read(open_id).value(), std::string(kMiB, 'o'));
   EXPECT_EQ(writer.get_free_pages(), 0);
   inode_uses.clear();
+  writer.file_system.record_use_change(open_id);
   EXPECT_EQ(writer.get_free_pages(), kMiB / kPageSize);
 }
 

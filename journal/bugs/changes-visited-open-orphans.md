@@ -1,0 +1,10 @@
+# Each change visited every open, unlinked file
+
+**Found by** an independent tester of limits, in 0.4.0. Opening 10,000 temporary files took 4.6 s, and 1,000 appends beside them took 1 s instead of 0.02 s.
+
+**Cause.** Each transaction summed the sizes of all orphans in use for the usage record, and each wait for an acknowledgement searched all unnamed files for an unused one.
+
+**Fix.** The mount reports each change of an inode's use. `UsedOrphans` keeps the sums, and `OrphanQueue` checks only the unnamed files with such a report. The same steps now take 0.5 s and 0.01 s (one run).
+On a volume that is nearly full, the search for an orphan to delete still passes the older ones that are in use.
+
+**Test.** `OpenOrphans.AreNotVisitedByTheChangesOfOtherFiles` counts the visits.
