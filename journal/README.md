@@ -177,6 +177,10 @@ the code of its time; [docs](../docs) describe the current product.
 One entry for each: how it was found, its cause, its fix and its test.
 
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
+- [An output with a generated name crashed the root, or outlived a read-only token](bugs/generated-names-from-clients.md)
+- [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
+- [A replaced volume still acknowledged writes](bugs/replaced-volume-acknowledged-writes.md)
+- [An unfinished creation failed an output](bugs/unfinished-creation-failed-an-output.md)
 
 - [A verification stalled the other volumes of its nodes](bugs/verification-stalled-other-volumes.md)
 - [A reader kept the cached zeros of a file that became incomplete](bugs/reader-kept-zeros-of-incomplete-file.md)

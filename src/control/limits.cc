@@ -1,7 +1,10 @@
 #include "control/limits.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/error.h"
@@ -11,6 +14,25 @@
 
 namespace ramvol {
 namespace {
+
+bool has_hexadecimal_digits(std::string_view name, std::string_view prefix,
+                            std::size_t digit_count) {
+  return name.starts_with(prefix) && name.size() >= prefix.size() + digit_count &&
+         std::ranges::all_of(name.substr(prefix.size(), digit_count), absl::ascii_isxdigit);
+}
+
+Result<void> validate_random_name(const control::VolumeLabel& label) {
+  constexpr std::size_t kDigitCount = 16;
+  const std::string_view prefix =
+      label.output_name().empty() ? kCloneNamePrefix : kUnpublishedNamePrefix;
+  if (label.name().size() != prefix.size() + kDigitCount ||
+      !has_hexadecimal_digits(label.name(), prefix, kDigitCount)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} must be named \"{}\" and {} hexadecimal digits", label.name(),
+                      prefix, kDigitCount);
+  }
+  return {};
+}
 
 Result<void> validate_clone_source(const control::CloneSource& source) {
   if (source.cache_keys_size() > kMaxCacheKeyCount) {
@@ -40,6 +62,32 @@ Result<void> validate_node_names(std::string_view name, std::string_view failure
 
 Result<void> validate_volume_name(std::string_view name) {
   return validate_name("volume name", name, kMaxVolumeNameLength);
+}
+
+bool is_generated_name(std::string_view name) {
+  constexpr std::size_t kMinDigitCount = 13;
+  return std::ranges::any_of(
+      std::array{kCloneNamePrefix, kUnpublishedNamePrefix, kLayerNamePrefix, kReplacedNamePrefix},
+      [&](std::string_view prefix) {
+        return has_hexadecimal_digits(name, prefix, kMinDigitCount);
+      });
+}
+
+Result<void> validate_new_volume_name(std::string_view name) {
+  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
+  if (is_generated_name(name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume name={} has the form of a name that ramvol generates, which is "
+                      "reserved; choose another name",
+                      name);
+  }
+  return {};
+}
+
+bool has_random_name(const control::CreateVolumeRequest& request) {
+  return !request.label().output_name().empty() ||
+         (request.has_source() && request.source().parent_name().empty() &&
+          request.source().layer_ids().empty());
 }
 
 Result<void> validate_tenant_name(std::string_view name) {
@@ -95,6 +143,9 @@ Result<void> validate_volume_parameters(const VolumeParameters& parameters) {
 
 Result<void> validate_create_request(const control::CreateVolumeRequest& request) {
   RAMVOL_RETURN_IF_ERROR(validate_volume_name(request.label().name()));
+  if (has_random_name(request)) {
+    RAMVOL_RETURN_IF_ERROR(validate_random_name(request.label()));
+  }
   if (!request.near_node().empty()) {
     RAMVOL_RETURN_IF_ERROR(validate_name("near node", request.near_node(), kMaxNodeNameLength));
   }
@@ -120,13 +171,11 @@ Result<void> validate_publish_request(const control::PublishCacheRequest& reques
 
 Result<void> validate_output_request(const control::CreateVolumeRequest& request) {
   const std::string& name = request.label().output_name();
-  RAMVOL_RETURN_IF_ERROR(validate_volume_name(name));
-  if (!request.label().name().starts_with(kUnpublishedNamePrefix) || request.has_source() ||
-      request.accepts_existing() ||
+  RAMVOL_RETURN_IF_ERROR(validate_new_volume_name(name));
+  if (request.has_source() || request.accepts_existing() ||
       decode_record<VolumeParameters>(request.parameters()).ttl == 0s) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "output={} must be a new, empty volume with a generated name and a ttl",
-                      name);
+                      "output={} must be a new, empty volume with a ttl", name);
   }
   return {};
 }

@@ -14,9 +14,12 @@ namespace ramvol {
 
 inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxVolumeNameLength = 128;
-// An output has this prefix and 16 random hexadecimal digits as its name, until its publication.
+// With 16 random hexadecimal digits, these name a cache's clone and an unpublished output.
+inline constexpr std::string_view kCloneNamePrefix = "cache.";
 inline constexpr std::string_view kUnpublishedNamePrefix = "unpublished.";
-// With its id in hexadecimal, it names a replaced volume that remains for its readers.
+// With its id in hexadecimal, these name a deleted volume that remains for its clones, and a
+// replaced one that remains for its readers.
+inline constexpr std::string_view kLayerNamePrefix = "layer.";
 inline constexpr std::string_view kReplacedNamePrefix = "replaced.";
 inline constexpr std::size_t kMaxDaemonPathLength = 1024;
 inline constexpr int kMaxNearAddressCount = 64;
@@ -45,6 +48,15 @@ constexpr std::size_t get_root_voter_count(std::size_t node_count) {
 Result<void> validate_node_names(std::string_view name, std::string_view failure_domain);
 
 Result<void> validate_volume_name(std::string_view name);
+
+// Returns whether `name` starts with one of the four prefixes above and 13 hexadecimal digits,
+// which is the least that a volume id has.
+bool is_generated_name(std::string_view name);
+// Like validate_volume_name(), but also refuses a generated name.
+Result<void> validate_new_volume_name(std::string_view name);
+
+// Returns whether `request` creates an output or the clone of a cache.
+bool has_random_name(const control::CreateVolumeRequest& request);
 
 Result<void> validate_tenant_name(std::string_view name);
 

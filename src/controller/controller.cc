@@ -368,13 +368,8 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:
       return respond_with_route(origin, find_active_volume(VolumeId{request.locate_volume_id()}));
-    case control::Request::kFindVolumeName: {
-      const Result<Volume*> volume = find_active_volume({tenant_id, request.find_volume_name()});
-      if (volume && claims.role != Role::kVolume) {
-        mark_looked_up(state_, **volume);
-      }
-      return respond_with_route(origin, volume);
-    }
+    case control::Request::kFindVolumeName:
+      return find_volume(origin, {tenant_id, request.find_volume_name()}, timeout);
     case control::Request::kCreateTenant:
     case control::Request::kUpdateTenant:
     case control::Request::kDeleteTenantId:
@@ -478,10 +473,24 @@ void Controller::create_volume(const RequestOrigin& origin,
             return false;
           }
         }
-        parts_->creator.create_volume(
-            origin, request, std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+        run_after_name_fence(origin, get_qualified_name(label),
+                             std::max(deadline - context_.runtime.get_time(), Duration::zero()),
+                             [=, this](Duration time_left) {
+                               parts_->creator.create_volume(origin, request, time_left);
+                             });
         return true;
       });
+}
+
+void Controller::find_volume(const RequestOrigin& origin, const QualifiedName& name,
+                             Duration timeout) {
+  run_after_name_fence(origin, name, timeout, [=, this](Duration /*time_left*/) {
+    const Result<Volume*> volume = find_active_volume(name);
+    if (volume && context_.get_principal(origin).claims.role != Role::kVolume) {
+      mark_looked_up(state_, **volume);
+    }
+    respond_with_route(origin, volume);
+  });
 }
 
 void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id) {

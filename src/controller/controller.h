@@ -82,6 +82,7 @@ class Controller {
   void queue_request(RequestQueue& queue, RequestQueue::Entry entry);
   void create_volume(const RequestOrigin& origin, const control::CreateVolumeRequest& request,
                      Duration timeout);
+  void find_volume(const RequestOrigin& origin, const QualifiedName& name, Duration timeout);
   void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
@@ -105,8 +106,11 @@ class Controller {
   void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
                                 std::optional<VolumeId> version_id);
   // `replaced_id` is 0 if the output has replaced no volume.
-  void respond_after_publication(const RequestOrigin& origin, VolumeId output_id,
-                                 VolumeId replaced_id);
+  void respond_after_publication(const RequestOrigin& origin, const QualifiedName& name,
+                                 VolumeId output_id, VolumeId replaced_id);
+  // Runs `function` with the remaining time once check_name_fence() succeeds, or else answers.
+  void run_after_name_fence(const RequestOrigin& origin, const QualifiedName& name,
+                            Duration timeout, const std::function<void(Duration)>& function);
   // Returns whether the change is not replicated, and a node that lacks it may report soon.
   [[nodiscard]] bool expects_report(VolumeId volume_id);
   void expedite_change(Volume& volume);
@@ -114,6 +118,8 @@ class Controller {
   // In output_requests.cc.
   void start_output_request(const RequestOrigin& origin, const control::Request& request,
                             Duration timeout);
+  void publish_output(const RequestOrigin& origin, TenantId tenant_id,
+                      const control::PublishOutputRequest& request, Duration timeout);
 
   // In access_requests.cc.
   void start_access_request(const RequestOrigin& origin, const control::Request& request);

@@ -67,10 +67,32 @@ void Controller::respond_after_deletion(const RequestOrigin& origin, VolumeId vo
   });
 }
 
-// The silent nodes of the replaced volume fail no publication: a recovered root gives the name to
-// the volume with the higher id, which is the output.
-void Controller::respond_after_publication(const RequestOrigin& origin, VolumeId output_id,
-                                           VolumeId replaced_id) {
+void Controller::run_after_name_fence(const RequestOrigin& origin, const QualifiedName& name,
+                                      Duration timeout,
+                                      const std::function<void(Duration)>& function) {
+  const std::vector<VolumeId> volume_ids = state_.list_unfenced_volume_ids(name);
+  if (volume_ids.empty()) {
+    return function(timeout);
+  }
+  for (const VolumeId volume_id : volume_ids) {
+    expedite_change(*state_.find_volume(volume_id));
+  }
+  const Time deadline = context_.runtime.get_time() + timeout;
+  pending_answers_.add_step(timeout, [=, this](bool is_overdue) {
+    const Result<void> fence = check_name_fence(state_, name);
+    if (fence) {
+      function(std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+    } else if (is_overdue) {
+      context_.respond_done(origin, fence);
+    }
+    return fence || is_overdue;
+  });
+}
+
+// The silent nodes of a replaced volume that is sealed fail no publication: a recovered root gives
+// the name to the volume with the higher id, which is the output.
+void Controller::respond_after_publication(const RequestOrigin& origin, const QualifiedName& name,
+                                           VolumeId output_id, VolumeId replaced_id) {
   for (const VolumeId volume_id : {output_id, replaced_id}) {
     if (Volume* volume = state_.find_volume(volume_id)) {
       expedite_change(*volume);
@@ -80,7 +102,10 @@ void Controller::respond_after_publication(const RequestOrigin& origin, VolumeId
     if ((expects_report(output_id) || expects_report(replaced_id)) && !is_overdue) {
       return false;
     }
-    context_.respond_done(origin, check_replication(state_, output_id));
+    const Result<void> fence = check_name_fence(state_, name).map_error([](const Error& error) {
+      return Error{ErrorCode::kUnknownOutcome, "the publication is stored, but " + error.message};
+    });
+    context_.respond_done(origin, fence ? check_replication(state_, output_id) : fence);
     return true;
   });
 }

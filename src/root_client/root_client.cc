@@ -349,7 +349,8 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
   control::Request request;
   control::CreateVolumeRequest& create = *request.mutable_clone_volume() =
       implementation_->encode_creation(
-          {.name = fmt::format("cache.{:016x}", implementation_->runtime.generate_random()),
+          {.name = fmt::format("{}{:016x}", kCloneNamePrefix,
+                               implementation_->runtime.generate_random()),
            .parameters = {options.size_bytes != 0 ? options.size_bytes : options.default_size_bytes,
                           options.ttl},
            .near_node = options.near_node,

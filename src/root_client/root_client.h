@@ -232,14 +232,16 @@ class RootClient : public VolumeLocator {
   // Adds nodes through which to find the root, such as the members of a VolumeRoute.
   void add_addresses(const std::vector<Address>& addresses);
 
+  // Sends `request` without validating it. Its timeout counts from `start_time`.
+  void send_request(control::Request request, Time start_time,
+                    Callback<control::Response> callback);
+
  private:
   class Implementation;
 
   void request_volume(const CreateVolumeOptions& options, Callback<VolumeRoute> callback);
   void request_cache_clone(const CloneCacheOptions& options, Callback<CacheClone> callback);
   void request_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
-  void send_request(control::Request request, Time start_time,
-                    Callback<control::Response> callback);
   [[nodiscard]] Runtime& get_runtime() const;
   void list_remaining_tokens(std::uint64_t previous_id, std::vector<control::TokenSummary> tokens,
                              Callback<std::vector<control::TokenSummary>> callback);

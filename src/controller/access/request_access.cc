@@ -1,9 +1,5 @@
 #include "controller/access/request_access.h"
 
-#include <absl/strings/ascii.h>
-
-#include <algorithm>
-
 #include "base/error.h"
 #include "control/encoding.h"
 #include "control/limits.h"
@@ -14,21 +10,8 @@ namespace {
 // A token that may only read can still clone a cache, so that clone must not outlive its job.
 constexpr Duration kMaxPrivateCloneTtl = 1min;
 
-bool has_hexadecimal_suffix(std::string_view name, std::string_view prefix) {
-  constexpr std::size_t kMinDigitCount = 13;  // Of a volume id.
-  return name.starts_with(prefix) && name.size() >= prefix.size() + kMinDigitCount &&
-         std::ranges::all_of(name.substr(prefix.size(), kMinDigitCount), absl::ascii_isxdigit);
-}
-
-// The clones of caches, unpublished outputs, and the deleted or replaced volumes that remain, have
-// such names. They say nothing about the content, so a pattern that happens to match one must give
+// A generated name says nothing about the content, so a pattern that happens to match one must give
 // no access.
-bool is_generated_name(std::string_view name) {
-  return has_hexadecimal_suffix(name, "cache.") || has_hexadecimal_suffix(name, "layer.") ||
-         has_hexadecimal_suffix(name, kUnpublishedNamePrefix) ||
-         has_hexadecimal_suffix(name, kReplacedNamePrefix);
-}
-
 Resource describe_volume(const Volume& volume) {
   return {.tenant_id = volume.get_tenant_id(),
           .name = volume.get_name(),
@@ -114,8 +97,7 @@ class RequestAuthorizer {
     }
     const Duration ttl = decode_record<VolumeParameters>(request.parameters()).ttl;
     const bool is_private =
-        (!output_name.empty() || (request.has_source() && source.parent_name().empty())) &&
-        ttl > Duration::zero() && ttl <= kMaxPrivateCloneTtl;
+        has_random_name(request) && ttl > Duration::zero() && ttl <= kMaxPrivateCloneTtl;
     return authorize_tenant(is_private ? Action::kUseTenant : Action::kAccessAllNames);
   }
 

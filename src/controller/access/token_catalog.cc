@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "control/token_limits.h"
 #include "controller/access/request_access.h"
+#include "controller/catalog/root_space.h"
 
 namespace ramvol {
 namespace {
@@ -250,6 +251,8 @@ Result<control::IssuedToken> create_token(ControllerContext& context, const Clai
     return encode_issued_token(context, issue_credential(token_key, token->claims));
   }
   RAMVOL_RETURN_IF_ERROR(check_token_count(state.get_tokens(), *claims));
+  // Tokens leave as much space as they take, for volumes and for their own revocations.
+  RAMVOL_RETURN_IF_ERROR(check_root_space(state, "tokens", state.get_tokens().get_record_bytes()));
   control::TokenRecord record;
   record.set_request_key(request.request_key());
   if (const Volume* volume = state.find_volume(claims->volume_id)) {

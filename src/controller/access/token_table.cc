@@ -9,6 +9,7 @@ TokenTable::Entry* TokenTable::insert_entry(const control::TokenRecord& record) 
   if (!claims || entries_.contains(claims->token_id)) {
     return nullptr;
   }
+  record_bytes_ += record.ByteSizeLong();
   ids_by_request_key_[record.request_key()] = claims->token_id;
   ids_by_scope_.emplace(claims->tenant_id, claims->volume_id, claims->token_id);
   if (!claims->parent_ids.empty()) {
@@ -34,6 +35,7 @@ void TokenTable::add_record(const control::TokenRecord& record) {
 void TokenTable::erase_token(TokenId token_id) {
   Entry entry = std::move(entries_.extract(token_id).mapped());
   const Claims& claims = entry.claims;
+  record_bytes_ -= entry.record.ByteSizeLong();
   ids_by_request_key_.erase(entry.record.request_key());
   ids_by_scope_.erase({claims.tenant_id, claims.volume_id, token_id});
   if (!claims.parent_ids.empty() && --derived_counts_[claims.tenant_id] == 0) {

@@ -27,6 +27,7 @@ class TokenTable {
   void erase_token(TokenId token_id);
 
   [[nodiscard]] const std::map<TokenId, Entry>& get_entries() const { return entries_; }
+  [[nodiscard]] std::uint64_t get_record_bytes() const { return record_bytes_; }
   // These return null if there is none.
   [[nodiscard]] const Entry* find_token(TokenId token_id) const;
   [[nodiscard]] const Entry* find_by_request_key(std::uint64_t request_key) const;
@@ -47,6 +48,7 @@ class TokenTable {
   std::map<std::uint64_t, TokenId> ids_by_request_key_;
   std::set<std::tuple<TenantId, VolumeId, TokenId>> ids_by_scope_;
   std::map<TenantId, std::size_t> derived_counts_;  // Has no zeros.
+  std::uint64_t record_bytes_ = 0;
 };
 
 }  // namespace ramvol

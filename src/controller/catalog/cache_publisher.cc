@@ -10,6 +10,7 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "controller/catalog/key_prefixes.h"
+#include "controller/catalog/root_space.h"
 #include "controller/catalog/volume_lifetime.h"
 
 namespace ramvol {
@@ -94,6 +95,7 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
                       volume->get_name(), request.key());
   }
   RAMVOL_RETURN_IF_ERROR(check_watched_keys(state, *volume));
+  RAMVOL_RETURN_IF_ERROR(check_root_space(state, "cache keys"));
   release_version(state, {tenant_id, request.key()});
   control::CacheRecord record;
   record.set_tenant_id(get_value(tenant_id));

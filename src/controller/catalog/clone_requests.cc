@@ -27,9 +27,9 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
   switch (request.body_case()) {
     case control::Request::kMarkFullVersion:
       return context_.respond_done(
-          origin, validate_cache_key(request.mark_full_version().first_key()).map([&] {
-            mark_full_version(state_, tenant_id, context_.get_principal(origin).claims,
-                              request.mark_full_version());
+          origin, validate_cache_key(request.mark_full_version().first_key()).and_then([&] {
+            return mark_full_version(state_, tenant_id, context_.get_principal(origin).claims,
+                                     request.mark_full_version());
           }));
     case control::Request::kCloneVolume:
       return clone_volume(origin, request.clone_volume(), timeout);
@@ -39,6 +39,9 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
       return publish_cache(origin, tenant_id, request.publish_cache(), timeout);
     case control::Request::kDeleteCache: {
       const QualifiedName key{tenant_id, request.delete_cache().key()};
+      if (const Result<void> validation = validate_cache_key(key.name); !validation) {
+        return context_.respond_done(origin, validation);
+      }
       const Result<void> lookup = find_cache(state_, key).map([](const auto* /*record*/) {});
       delete_cache(state_, tenant_id, request.delete_cache());
       if (!lookup && request.attempt().number() == 1) {
@@ -100,12 +103,13 @@ void Controller::clone_volume(const RequestOrigin& origin,
     const Volume* layer = state_.find_volume(layer_id);
     return layer == nullptr || layer->get_tenant_id() != tenant_id;
   });
-  if (const Volume* parent =
-          state_.find_volume_by_name({tenant_id, request.source().parent_name()})) {
+  const QualifiedName parent_name{tenant_id, request.source().parent_name()};
+  if (const Volume* parent = state_.find_volume_by_name(parent_name)) {
     source_ids.push_back(parent->volume_id);
   }
   run_with_known_seals(origin, std::move(source_ids), timeout, [=, this](Duration time_left) {
-    create_volume(origin, request, time_left);
+    run_after_name_fence(origin, parent_name, time_left,
+                         std::bind_front(&Controller::create_volume, this, origin, request));
   });
 }
 

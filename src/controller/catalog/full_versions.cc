@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "auth/authorization.h"
+#include "base/error.h"
 #include "control/limits.h"
+#include "controller/catalog/root_space.h"
 
 namespace ramvol {
 namespace {
@@ -26,12 +28,12 @@ std::string select_first_key_pattern(const Claims& caller, TenantId tenant_id,
 
 }  // namespace
 
-void mark_full_version(ClusterState& state, TenantId tenant_id, const Claims& caller,
-                       const control::MarkFullVersionRequest& request) {
+Result<void> mark_full_version(ClusterState& state, TenantId tenant_id, const Claims& caller,
+                               const control::MarkFullVersionRequest& request) {
   const control::CacheRecord* current_record =
       state.get_caches().find_record({tenant_id, request.restored_key()});
   if (current_record == nullptr || current_record->volume_id() != request.version_id()) {
-    return;
+    return {};
   }
   control::FullVersionMark mark;
   if (request.first_key() != request.restored_key()) {
@@ -44,13 +46,15 @@ void mark_full_version(ClusterState& state, TenantId tenant_id, const Claims& ca
   if (std::ranges::any_of(marks, [&](const control::FullVersionMark& other) {
         return other.SerializeAsString() == mark.SerializeAsString();
       })) {
-    return;
+    return {};
   }
+  RAMVOL_RETURN_IF_ERROR(check_root_space(state, "marks of full versions"));
   if (marks.size() == kMaxFullMarkCount) {
     marks.DeleteSubrange(0, 1);
   }
   marks.Add(std::move(mark));
   state.get_caches().put_record(std::move(record));
+  return {};
 }
 
 bool is_version_full(const control::CacheRecord& record, const control::CloneSource& source,

@@ -9,8 +9,8 @@ namespace ramvol {
 
 // Does nothing if the restored key has moved since. The mark affects only jobs whose first key
 // `caller` may write.
-void mark_full_version(ClusterState& state, TenantId tenant_id, const Claims& caller,
-                       const control::MarkFullVersionRequest& request);
+Result<void> mark_full_version(ClusterState& state, TenantId tenant_id, const Claims& caller,
+                               const control::MarkFullVersionRequest& request);
 
 // Returns whether the clone that `source` requests must not start from the version of `record`.
 // It would have `size_bytes`.

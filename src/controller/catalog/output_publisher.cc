@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "control/encoding.h"
+#include "control/limits.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/state/volume_health.h"
@@ -32,11 +33,17 @@ bool may_have_unreported_publication(const ClusterState& state, const Volume& ou
          }));
 }
 
+// A volume whose creation has not been answered may never exist, so it does not have its name yet.
+const Volume* find_name_holder(ClusterState& state, const QualifiedName& name) {
+  const Volume* holder = state.find_volume_by_name(name);
+  return holder != nullptr && holder->phase == control::PHASE_ACTIVE ? holder : nullptr;
+}
+
 // A volume never regains its name. So the generation is unchanged if the name has the same volume
 // as at the output's creation, or has none and no deletion was recorded since.
 bool has_name_changed(ClusterState& state, const Volume& output) {
   const std::string& name = output.label.output_name();
-  if (const Volume* holder = state.find_volume_by_name(output.qualify_name(name))) {
+  if (const Volume* holder = find_name_holder(state, output.qualify_name(name))) {
     return holder->volume_id != VolumeId{output.lineage.replaced_volume_id()};
   }
   return state.get_key_deletions().is_deleted_since(output.qualify_name(make_generation_key(name)),
@@ -69,6 +76,8 @@ Result<void> check_publication(ControllerContext& context, const Volume* output,
     return make_error(ErrorCode::kInvalidArgument, "volume_id={} is not an output named {}",
                       request.volume_id(), request.name());
   }
+  // A root of release 0.4.0 has created such outputs. No replacement frees the name of a layer.
+  RAMVOL_RETURN_IF_ERROR(validate_new_volume_name(request.name()));
   if (output != nullptr && output->lineage.has_lost_name()) {
     return make_changed_name_error(request.name());
   }
@@ -115,7 +124,7 @@ Result<std::optional<control::Lineage>> prepare_output(ClusterState& state,
   const QualifiedName name{TenantId{request.label().tenant_id()}, request.label().output_name()};
   control::Lineage lineage;
   lineage.add_watched_keys(make_generation_key(name.name));
-  if (const Volume* holder = state.find_volume_by_name(name)) {
+  if (const Volume* holder = find_name_holder(state, name)) {
     if (!request.replaces_output()) {
       return make_error(ErrorCode::kAlreadyExists,
                         "volume={} exists; choose another name, delete it, or use `replace`",

@@ -21,15 +21,30 @@ void Controller::start_output_request(const RequestOrigin& origin, const control
   if (request.has_create_output()) {
     return create_volume(origin, request.create_output(), timeout);
   }
-  const VolumeId output_id{request.publish_output().volume_id()};
-  run_with_known_seals(origin, {output_id}, timeout, [=, this](Duration /*time_left*/) {
-    const Result<VolumeId> replaced_id =
-        publish_or_abort_output(context_, TenantId{request.tenant_id()}, request.publish_output());
-    if (replaced_id) {
-      respond_after_publication(origin, output_id, *replaced_id);
+  publish_output(origin, TenantId{request.tenant_id()}, request.publish_output(), timeout);
+}
+
+// The leader of an unsealed volume must answer before that volume is replaced. If the root did not
+// reach it, its writer would continue, and the name would have no usable volume meanwhile.
+void Controller::publish_output(const RequestOrigin& origin, TenantId tenant_id,
+                                const control::PublishOutputRequest& request, Duration timeout) {
+  const QualifiedName name{tenant_id, request.name()};
+  const VolumeId output_id{request.volume_id()};
+  std::vector<VolumeId> volume_ids{output_id};
+  if (const Volume* holder = state_.find_volume_by_name(name);
+      holder && holder->may_accept_writes()) {
+    volume_ids.push_back(holder->volume_id);
+  }
+  const auto publish = [=, this](Duration /*time_left*/) {
+    if (const Result<VolumeId> replaced_id =
+            publish_or_abort_output(context_, tenant_id, request)) {
+      respond_after_publication(origin, name, output_id, *replaced_id);
     } else {
       context_.respond(origin, encode_error(replaced_id.error()));
     }
+  };
+  run_with_known_seals(origin, std::move(volume_ids), timeout, [=, this](Duration time_left) {
+    run_after_name_fence(origin, name, time_left, publish);
   });
 }
 

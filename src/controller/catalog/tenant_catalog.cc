@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "control/limits.h"
+#include "controller/catalog/root_space.h"
 
 namespace ramvol {
 namespace {
@@ -44,6 +45,7 @@ Result<const Tenant*> create_tenant(ClusterState& state, const control::TenantCh
     return make_error(ErrorCode::kNoSpace, "the cluster has its maximum of {} tenants",
                       kMaxTenantCount);
   }
+  RAMVOL_RETURN_IF_ERROR(check_root_space(state, "tenants"));
   control::TenantRecord record;
   record.set_tenant_id(state.allocate_sequence());
   record.set_name(change.name());

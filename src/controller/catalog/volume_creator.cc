@@ -13,6 +13,7 @@
 #include "control/state_names.h"
 #include "controller/catalog/clone_source.h"
 #include "controller/catalog/output_publisher.h"
+#include "controller/catalog/root_space.h"
 #include "controller/catalog/tenant_quota.h"
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/recovery/recovery_tracker.h"
@@ -30,25 +31,21 @@ bool has_failed_node(const PlacedReplica& replica) {
   return !replica.observation && !replica.node->is_available();
 }
 
-// That holds for an output, and for the clone of a cache.
-bool has_random_name(const control::CreateVolumeRequest& request) {
-  return is_output_request(request) ||
-         (request.has_source() && request.source().parent_name().empty() &&
-          request.source().layer_ids().empty());
-}
-
-// The root volume grows after its voters' capacity has been reserved. A small excess comes out of
-// their log pools.
-const Node* find_full_root_voter(ClusterState& state) {
-  constexpr std::uint64_t kMaxExcessBytes = 2 * kMiB;
-  for (const PlacedReplica& replica : state.get_root_volume().replicas) {
-    const Node& node = *replica.node;
-    if (node.is_connected() && node.reserved_bytes + state.get_root_bytes() >
-                                   node.record.capacity_bytes() + kMaxExcessBytes) {
-      return &node;
+// These checks apply only to a new volume, and so neither to a retry nor to `accepts_existing`.
+Result<void> check_new_volume(ClusterState& state, const control::CreateVolumeRequest& request,
+                              Time now) {
+  if (!has_random_name(request)) {
+    RAMVOL_RETURN_IF_ERROR(validate_new_volume_name(request.label().name()));
+    if (!state.frees_unknown_names()) {
+      return make_unknown_volume_error(state, request.label().name());
     }
+    RAMVOL_RETURN_IF_ERROR(
+        check_inherited_outputs(state, get_qualified_name(request.label()), now));
   }
-  return nullptr;
+  if (!request.near_node().empty() && state.find_node_by_name(request.near_node()) == nullptr) {
+    return make_unknown_node_error(request.near_node());
+  }
+  return check_root_space(state, "volumes");
 }
 
 // Of several nodes on the client's machine, returns the least reserved.
@@ -213,7 +210,6 @@ Placement VolumeCreator::choose_initial_nodes(const control::CreateVolumeRequest
 
 bool VolumeCreator::start_plan(Creation& creation) {
   Waiter& waiter = creation.waiters.front();
-  const std::string& near_name = waiter.request.near_node();
   const Time now = context_.runtime.get_time();
   const auto lineage = is_output_request(waiter.request)
                            ? prepare_output(state_, waiter.request, now)
@@ -233,19 +229,8 @@ bool VolumeCreator::start_plan(Creation& creation) {
     }
     context_.unplaced_requests.insert(waiter.origin);
     return false;
-  } else if (!state_.frees_unknown_names() && !has_random_name(waiter.request)) {
-    refusal = make_unknown_volume_error(state_, waiter.request.label().name());
-  } else if (const Result<void> check =
-                 check_inherited_outputs(state_, get_qualified_name(waiter.request.label()), now);
-             !check) {
+  } else if (const Result<void> check = check_new_volume(state_, waiter.request, now); !check) {
     refusal = check;
-  } else if (!near_name.empty() && state_.find_node_by_name(near_name) == nullptr) {
-    refusal = make_unknown_node_error(near_name);
-  } else if (const Node* voter = find_full_root_voter(state_)) {
-    refusal = make_error(ErrorCode::kNoSpace,
-                         "root voter node={} has no space for more volume records; delete volumes, "
-                         "or drain it",
-                         voter->get_name());
   } else {
     refusal = place_volume(creation, **lineage);
     // No plan evicts the new clone's own layers. If only those are in the way, every job with that

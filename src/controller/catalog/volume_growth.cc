@@ -41,8 +41,10 @@ Result<std::vector<Node*>> list_growing_nodes(const Volume& volume,
 }
 
 // Is negative if rebuilds have filled the node beyond the limit for new volumes.
-std::int64_t get_free_bytes(const Node& node) {
-  return static_cast<std::int64_t>(get_limit_bytes(node, SpaceLimit::kNewVolume)) -
+std::int64_t get_free_bytes(const ClusterState& state, const Node& node) {
+  const std::uint64_t root_bytes = node.has_root_replica ? state.get_root_bytes() : 0;
+  return std::min(static_cast<std::int64_t>(get_limit_bytes(node, SpaceLimit::kNewVolume)),
+                  static_cast<std::int64_t>(node.record.capacity_bytes() - root_bytes)) -
          static_cast<std::int64_t>(node.reserved_bytes);
 }
 
@@ -72,7 +74,9 @@ Result<bool> prepare_growth(ControllerContext& context, const Volume& volume,
   const auto added_bytes = static_cast<std::int64_t>(get_reservation_bytes(parameters) -
                                                      get_reservation_bytes(volume.parameters));
   std::vector<Node*> full_nodes = std::move(*nodes);
-  std::erase_if(full_nodes, [&](const Node* node) { return get_free_bytes(*node) >= added_bytes; });
+  std::erase_if(full_nodes, [&](const Node* node) {
+    return get_free_bytes(context.state, *node) >= added_bytes;
+  });
   if (full_nodes.empty()) {
     evictions.evict_keys();
     context.reclaimer.release_claim(name);
@@ -80,8 +84,8 @@ Result<bool> prepare_growth(ControllerContext& context, const Volume& volume,
   }
   const auto choose_nodes = [&](const SpaceForecast& forecast) {
     const bool has_space = std::ranges::all_of(full_nodes, [&](const Node* node) {
-      return get_free_bytes(*node) + static_cast<std::int64_t>(node->releasing_bytes) +
-                 forecast(*node).byte_count >=
+      return get_free_bytes(context.state, *node) +
+                 static_cast<std::int64_t>(node->releasing_bytes) + forecast(*node).byte_count >=
              added_bytes;
     });
     return has_space ? full_nodes : std::vector<Node*>();
@@ -96,7 +100,7 @@ Result<bool> prepare_growth(ControllerContext& context, const Volume& volume,
                     "volume={} needs another {} on node={}, which has {} left below 90% of its "
                     "segment; use a smaller --size, or delete volumes",
                     name.name, format_size(added_bytes), node.get_name(),
-                    format_size(std::max<std::int64_t>(get_free_bytes(node), 0)));
+                    format_size(std::max<std::int64_t>(get_free_bytes(context.state, node), 0)));
 }
 
 }  // namespace ramvol

@@ -36,7 +36,7 @@ void retain_as_layer(ClusterState& state, Volume& volume) {
     deletion_bits |=
         has_key ? VolumeParameters::kDeletedWithKey : VolumeParameters::kDeletedWithoutKey;
   }
-  std::string name = fmt::format("layer.{:x}", get_value(volume.volume_id));
+  std::string name = fmt::format("{}{:x}", kLayerNamePrefix, get_value(volume.volume_id));
   if (volume.parameters.is_deleted != 0 && volume.get_name().starts_with(name)) {
     if (volume.parameters.is_deleted != deletion_bits) {
       state.update_volume(volume, [&] { volume.parameters.is_deleted = deletion_bits; });
@@ -71,6 +71,11 @@ void delete_volume(ClusterState& state, Volume& volume) {
   // that was to replace the volume.
   record_name_end(state, volume,
                   std::max(get_value(volume.volume_id), volume.label.output_publication_id()));
+  // Only one job knows a generated name, and no other volume gets it.
+  if (volume.phase == control::PHASE_ACTIVE && volume.may_accept_writes() &&
+      !is_generated_name(volume.get_name())) {
+    state.update_volume(volume, [&] { volume.lineage.set_unfenced_name(volume.get_name()); });
+  }
   if (volume.phase == control::PHASE_ACTIVE && may_have_reference(state, volume)) {
     retain_as_layer(state, volume);
     if (state.get_clone_ids(volume.volume_id).empty() &&
@@ -105,7 +110,7 @@ void delete_volume_on_request(ClusterState& state, Volume& volume) {
 // Its readers hold the new ttl, so its group retires it soon after the last of them.
 void replace_volume(ClusterState& state, Volume& volume) {
   const std::string name = fmt::format("{}{:x}", kReplacedNamePrefix, get_value(volume.volume_id));
-  if (!volume.is_sealed || volume.is_retired || volume.phase != control::PHASE_ACTIVE ||
+  if (!volume.has_known_seal() || volume.is_retired || volume.phase != control::PHASE_ACTIVE ||
       volume.parameters.is_deleted != 0 || volume.lineage.is_published() ||
       state.find_volume_by_name(volume.qualify_name(name)) != nullptr) {
     return delete_volume_on_request(state, volume);

@@ -36,6 +36,26 @@ typename Map::mapped_type find_pointer(const Map& index, const typename Map::key
   return entry == index.end() ? nullptr : entry->second;
 }
 
+using VolumeNameSet = std::set<std::pair<QualifiedName, VolumeId>>;
+
+void update_name_set(VolumeNameSet& entries, const std::string& name, const Volume& volume,
+                     int sign) {
+  if (sign > 0) {
+    entries.emplace(volume.qualify_name(name), volume.volume_id);
+  } else {
+    entries.erase({volume.qualify_name(name), volume.volume_id});
+  }
+}
+
+std::vector<VolumeId> list_ids_with_name(const VolumeNameSet& entries, const QualifiedName& name) {
+  std::vector<VolumeId> volume_ids;
+  for (auto entry = entries.lower_bound({name, {}}); entry != entries.end() && entry->first == name;
+       ++entry) {
+    volume_ids.push_back(entry->second);
+  }
+  return volume_ids;
+}
+
 std::size_t hash_request_key(TenantId tenant_id, const std::string& request_key) {
   return std::hash<std::string>()(request_key) ^ get_value(tenant_id);
 }
@@ -522,11 +542,11 @@ void ClusterState::account_volume(Volume& volume, int sign) {
   if (const std::string& key = volume.lineage.ended_key();
       !key.empty() && !volume.replicas.empty()) {
     add_if(volume.lineage.has_missed_key_end(), missed_key_end_count_, sign);
-    if (sign > 0) {
-      ended_versions_.emplace(volume.qualify_name(key), volume.volume_id);
-    } else {
-      ended_versions_.erase({volume.qualify_name(key), volume.volume_id});
-    }
+    update_name_set(ended_versions_, key, volume, sign);
+  }
+  if (const std::string& name = volume.lineage.unfenced_name();
+      !name.empty() && !volume.replicas.empty()) {
+    update_name_set(unfenced_volumes_, name, volume, sign);
   }
   account_leader(volume, sign);
   for (const VolumeId layer_id : volume.get_layer_ids()) {
@@ -585,12 +605,11 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
 }
 
 std::vector<VolumeId> ClusterState::list_ended_version_ids(const QualifiedName& key) const {
-  std::vector<VolumeId> version_ids;
-  for (auto entry = ended_versions_.lower_bound({key, {}});
-       entry != ended_versions_.end() && entry->first == key; ++entry) {
-    version_ids.push_back(entry->second);
-  }
-  return version_ids;
+  return list_ids_with_name(ended_versions_, key);
+}
+
+std::vector<VolumeId> ClusterState::list_unfenced_volume_ids(const QualifiedName& name) const {
+  return list_ids_with_name(unfenced_volumes_, name);
 }
 
 void ClusterState::record_loss(Volume& volume) {

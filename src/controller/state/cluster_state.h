@@ -164,6 +164,9 @@ class ClusterState {
   // Returns whether a change of a key was acknowledged while it had such a version.
   [[nodiscard]] bool has_missed_key_change() const { return missed_key_end_count_ > 0; }
 
+  // Returns the volumes that have `name` as their Lineage::unfenced_name, and have replicas.
+  [[nodiscard]] std::vector<VolumeId> list_unfenced_volume_ids(const QualifiedName& name) const;
+
   // Call the first once the records are loaded, and the second in every poll.
   void start_ttl_clock(Time now);
   void advance_ttl_clock(Time now);
@@ -241,10 +244,11 @@ class ClusterState {
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;  // A lookup in volumes_ misses the cache.
   std::map<QualifiedName, Volume*> volumes_by_name_;
   absl::btree_set<std::pair<std::size_t, VolumeId>>
-      deleted_request_keys_;                                     // By hash_request_key().
-  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;         // By WorkClass.
-  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;    // Has no empty sets.
-  std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;  // By Lineage::ended_key.
+      deleted_request_keys_;                                       // By hash_request_key().
+  std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;           // By WorkClass.
+  std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;      // Has no empty sets.
+  std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;    // By Lineage::ended_key.
+  std::set<std::pair<QualifiedName, VolumeId>> unfenced_volumes_;  // By Lineage::unfenced_name.
   std::size_t missed_key_end_count_ = 0;
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};

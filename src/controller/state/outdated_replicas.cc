@@ -1,5 +1,6 @@
 #include "controller/state/outdated_replicas.h"
 
+#include "base/error.h"
 #include "control/limits.h"
 #include "wire/replacement_marker.h"
 
@@ -48,6 +49,27 @@ std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volum
 
 bool is_change_replicated(ClusterState& state, VolumeId volume_id) {
   return list_outdated_nodes(state, volume_id).size() <= kReplicaCount / 2;
+}
+
+bool is_unfenced(ClusterState& state, const Volume& volume) {
+  return !volume.lineage.unfenced_name().empty() && volume.may_accept_writes() &&
+         !is_change_replicated(state, volume.volume_id);
+}
+
+Result<void> check_name_fence(ClusterState& state, const QualifiedName& name) {
+  for (const VolumeId volume_id : state.list_unfenced_volume_ids(name)) {
+    if (is_unfenced(state, *state.find_volume(volume_id))) {
+      std::vector<std::string> node_names;
+      std::ranges::transform(list_outdated_nodes(state, volume_id), std::back_inserter(node_names),
+                             &Node::get_name);
+      return make_error(ErrorCode::kNoQuorum,
+                        "the previous volume={} may still acknowledge writes, because its deletion "
+                        "has not reached {}; bring those nodes back, or run `ramvol node remove` "
+                        "for those that are gone for good",
+                        name.name, fmt::join(node_names, ", "));
+    }
+  }
+  return {};
 }
 
 }  // namespace ramvol

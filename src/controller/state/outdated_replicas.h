@@ -15,4 +15,11 @@ namespace ramvol {
 // Returns whether every majority of the volume's replicas has one that knows of the change.
 [[nodiscard]] bool is_change_replicated(ClusterState& state, VolumeId volume_id);
 
+// Returns whether `volume` is deleted, and a majority of its replicas may still acknowledge writes.
+[[nodiscard]] bool is_unfenced(ClusterState& state, const Volume& volume);
+
+// Fails with kNoQuorum while an earlier volume of `name` is unfenced. Until then no answer may show
+// that the name is free or has another volume, because the earlier one's writer would not notice.
+Result<void> check_name_fence(ClusterState& state, const QualifiedName& name);
+
 }  // namespace ramvol

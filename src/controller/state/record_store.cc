@@ -113,6 +113,8 @@ void RecordStore::update_gap_index(std::uint32_t page_index) {
   Page& page = pages_[page_index];
   const std::size_t gap_length = page.content.find_largest_gap().length;
   if (gap_length != page.largest_gap_length) {
+    used_page_count_ += page.largest_gap_length == kPageSize ? 1 : 0;
+    used_page_count_ -= gap_length == kPageSize ? 1 : 0;
     pages_by_gap_length_.erase({std::exchange(page.largest_gap_length, gap_length), page_index});
     pages_by_gap_length_.emplace(gap_length, page_index);
   }

@@ -62,7 +62,8 @@ class RecordStore {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
   [[nodiscard]] GroupTime get_group_time() const { return host_.get_group_time(volume_id_); }
-  [[nodiscard]] std::uint64_t get_stored_bytes() const { return pages_.size() * kPageSize; }
+  // An empty page is discarded, and takes no memory.
+  [[nodiscard]] std::uint64_t get_stored_bytes() const { return used_page_count_ * kPageSize; }
 
  private:
   struct Page {
@@ -84,6 +85,7 @@ class RecordStore {
   LeadershipId leadership_id_;
   std::function<void()> request_poll_;
   std::vector<Page> pages_;
+  std::size_t used_page_count_ = 0;
   std::deque<std::pair<std::uint32_t, std::string>> unvisited_pages_;  // With their indexes.
   absl::btree_set<std::pair<std::size_t, std::uint32_t>> pages_by_gap_length_;
   absl::btree_set<std::uint32_t> dirty_pages_;

@@ -125,6 +125,11 @@ struct Volume {
   [[nodiscard]] bool is_cache_data() const {
     return lineage.is_published() || parameters.is_deleted != 0;
   }
+  // Unlike is_sealed, this needs no report to the current root leader.
+  [[nodiscard]] bool has_known_seal() const {
+    return is_sealed || parameters.sealed_page_count != 0 || label.output_publication_id() != 0;
+  }
+  [[nodiscard]] bool may_accept_writes() const { return !has_known_seal() && !is_retired; }
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
 
   // A recovered root may know it only from a replica that was replaced long ago.

@@ -203,6 +203,121 @@ TEST_F(Outputs, AreAcknowledgedOnlyOnceMostReplicasKnowOfThePublication) {
   network.set_frame_filter({});
 }
 
+TEST_F(Outputs, AreNotRefusedBecauseOfACreationThatHasNotSucceeded) {
+  const VolumeId early_id = seal_output();
+  filter_control_messages([](const Host&, const Host&, const auto& envelope) {
+    return envelope.command().create_replica().label().find("unpublished.") == std::string::npos &&
+                   envelope.command().has_create_replica()
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  const auto creation = cluster.add_client().call_root(&RootClient::create_volume,
+                                                       CreateVolumeOptions{"artifact", {kMiB}});
+  cluster.advance_time(100ms);
+
+  EXPECT_OK(publish_output(early_id));
+
+  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kAlreadyExists);
+  network.set_frame_filter({});
+  EXPECT_EQ(find_artifact(), early_id);
+}
+
+// Two replicas of an unsealed volume reach each other and their writer, but no other node.
+class UnfencedName : public testing::Test, protected OutputScenario {
+ protected:
+  UnfencedName() : OutputScenario({.node_count = 7, .feature_level = kPrivateVolumeFeatureLevel}) {
+    volume_id = create_files_volume({"artifact", {kMiB}}).value().volume_id;
+    isolated_nodes = get_voters(volume_id);
+    std::erase(isolated_nodes, &cluster.get_leader(get_root_id()));
+    isolated_nodes.resize(2);
+    writer = cluster.attach_writer(volume_id).value();
+  }
+
+  // They still send their reports, so the root takes the volume for healthy.
+  void drop_deletions() {
+    filter_control_messages([this](const Host&, const Host& destination, const auto& envelope) {
+      return envelope.command().has_delete_replica() &&
+                     std::ranges::count(isolated_nodes, &destination) != 0
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+  }
+
+  void drop_control_messages() {
+    filter_control_messages([this](const Host& source, const Host& destination, const auto&) {
+      return std::ranges::count(isolated_nodes, &source) +
+                         std::ranges::count(isolated_nodes, &destination) !=
+                     0
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+    cluster.advance_time(6s);
+  }
+
+  void restore_control_messages() {
+    network.set_frame_filter({});
+    std::ranges::for_each(isolated_nodes, &SimulatedNode::crash_daemon);  // For new sessions.
+    cluster.advance_time(5s);
+  }
+
+  VolumeId volume_id{};
+  std::vector<SimulatedNode*> isolated_nodes;
+  std::optional<Attachment> writer;
+};
+
+TEST_F(UnfencedName, KeepsItsVolumeIfTheRootDoesNotReachItsMajority) {
+  drop_control_messages();
+
+  EXPECT_ERROR(publish_output(seal_output(/*replaces_existing=*/true)), ErrorCode::kNoQuorum);
+
+  EXPECT_OK(writer->write_bytes(0, "data"));
+  EXPECT_EQ(find_artifact(), volume_id);
+  restore_control_messages();
+}
+
+TEST_F(UnfencedName, IsNotServedAfterAReplacementUntilTheWriterIsFenced) {
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+  drop_deletions();
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kUnknownOutcome);
+
+  ASSERT_OK(writer->write_bytes(0, "data"));
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "artifact"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(clone_volume("artifact", "clone"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(publish_output(seal_output(/*replaces_existing=*/true)), ErrorCode::kNoQuorum);
+  restore_control_messages();
+  EXPECT_EQ(find_artifact(), output_id);
+  EXPECT_FALSE(writer->write_bytes(0, "late"));
+}
+
+TEST_F(UnfencedName, GetsNoNewVolumeAfterADeletionAlsoFromTheNextRootLeader) {
+  drop_control_messages();
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "artifact"), ErrorCode::kUnknownOutcome);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  cluster.advance_time(3s);
+
+  EXPECT_ERROR(call_root(&RootClient::delete_volume, "artifact"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(create_volume("artifact"), ErrorCode::kNoQuorum);
+  EXPECT_ERROR(publish_output(seal_output()), ErrorCode::kNoQuorum);
+
+  restore_control_messages();
+  EXPECT_OK(create_volume("artifact"));
+}
+
+TEST_F(UnfencedName, IsReplacedIfItsVolumeIsSealed) {
+  ASSERT_OK(writer->start_release(ReleaseAction::kSeal).wait_for_result());
+  cluster.advance_time(2s);
+  drop_control_messages();
+  cluster.get_leader(get_root_id()).crash_daemon();
+  cluster.advance_time(6s);
+  const VolumeId output_id = seal_output(/*replaces_existing=*/true);
+
+  EXPECT_OK(publish_output(output_id));
+
+  EXPECT_EQ(find_artifact(), output_id);
+  restore_control_messages();
+}
+
 // Every voter of the root is lost. The output's replicas are on other nodes.
 class OutputOfRecoveredRoot : public testing::Test, protected OutputScenario {
  protected:

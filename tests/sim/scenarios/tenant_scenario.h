@@ -15,6 +15,11 @@ struct Caller {
     return client->call_root(method, arguments...).wait_for_result();
   }
 
+  // Skips the validation of RootClient's other methods.
+  [[nodiscard]] Result<control::Response> send_request(const control::Request& request) const {
+    return call_root(&RootClient::send_request, request, client->get_runtime().get_time());
+  }
+
   std::vector<std::string> list_volume_names() const {
     std::vector<std::string> names;
     std::ranges::transform(call_root(&RootClient::list_volumes).value(), std::back_inserter(names),
