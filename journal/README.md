@@ -181,6 +181,12 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
 - [A replaced volume still acknowledged writes](bugs/replaced-volume-acknowledged-writes.md)
 - [An unfinished creation failed an output](bugs/unfinished-creation-failed-an-output.md)
+- [A creation found its own volume during a rotation](bugs/creation-failed-during-rotation.md)
+- [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)
+- [Two deletions of a key did not stop running jobs](bugs/deletion-of-absent-or-skipped-key.md)
+- [An import needed its size twice](bugs/import-reserved-size-twice.md)
+- [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
+- [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)
 
 - [A verification stalled the other volumes of its nodes](bugs/verification-stalled-other-volumes.md)
 - [A reader kept the cached zeros of a file that became incomplete](bugs/reader-kept-zeros-of-incomplete-file.md)

@@ -9,6 +9,7 @@
 
 To wait for the version instead would turn an outage of recomputable data into an outage of jobs. To store why a version was skipped would let the last of two jobs win after a loss, not the first, which is not worth a new field.
 
-**Cost.** A version that stays unavailable without becoming lost keeps its jobs cold, until `cache delete`, which the warning names.
+**Cost.** A version that stayed unavailable without becoming lost kept its jobs cold, until `cache delete`. Since 0.5.0 a cold job may replace it once most nodes of the version, or of one of its layers, are dead, which takes 20 s of silence.
+Those nodes may still return, but a cache can be recomputed (`SkippedVersion.IsReplacedOnceMostOfItsNodesAreDead`).
 
 **Tests.** `SkippedVersion.IsReplacedOnlyIfItIsLost` in the simulator, and `test_version_with_an_unreadable_layer_before_its_checkpoint_is_skipped`.

@@ -6,6 +6,6 @@
 
 **Cause.** A planned volume is in the index of names, and the output took it for the name's holder.
 
-**Fix.** Only an active volume holds a name against an output. A publication aborts the unfinished creation, which then gets a true `already_exists`. To wait for the creation instead would fail the job if that outlasts the publication's timeout.
+**Fix.** Only an active volume holds a name against an output. A publication gives the earlier creation up to 5 s, and then aborts it, so that the creation gets a true `already_exists`. To wait without that bound would fail the job if the creation outlasts the publication's timeout.
 
-**Test.** `Outputs.AreNotRefusedBecauseOfACreationThatHasNotSucceeded`.
+**Tests.** `Outputs.AreNotRefusedBecauseOfACreationThatHasNotSucceeded`, `OutputBesideAStoppedNode.*`.

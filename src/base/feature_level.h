@@ -40,6 +40,14 @@ inline constexpr std::uint32_t kSessionRelayFeatureLevel = 4;
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 // The node cache of sealed data, and the directory of the nodes.
 inline constexpr std::uint32_t kNodeCacheFeatureLevel = 3;
+// A sealed volume that an output replaces remains for its readers.
+inline constexpr std::uint32_t kReplacedVolumeFeatureLevel = 4;
+// A job marks a version that has left it no space, if it must not delete that key.
+inline constexpr std::uint32_t kFullVersionFeatureLevel = 4;
+// A version inherits the limits of the publisher of the one that its job has restored.
+inline constexpr std::uint32_t kInheritedPublisherFeatureLevel = 4;
+// A recovered root frees no earlier layer while the previous count of nodes is unproven.
+inline constexpr std::uint32_t kProvenNodeCountFeatureLevel = 4;
 inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

@@ -216,7 +216,7 @@ Result<void> run_cache_export(CommandContext& context, const ExportArguments& ar
                                                   .default_size_bytes = 1 * kMiB,
                                                   .ttl = kTemporaryVolumeTtl,
                                                   .near_addresses = net::list_interface_addresses(),
-                                                  .job_kind = control::JOB_NONE});
+                                                  .job_kind = control::JOB_EXPORT});
   RAMVOL_RETURN_IF_ERROR(clone);
   const auto volume = client->call_data<std::shared_ptr<VolumeIo>>(
       &DataClient::attach, AttachRequest{.route = clone->route, .is_writer = true});

@@ -41,6 +41,9 @@ Result<void> validate_clone_source(const control::CloneSource& source) {
   }
   RAMVOL_RETURN_IF_ERROR(
       validate_cache_keys({source.cache_keys().begin(), source.cache_keys().end()}));
+  if (!source.first_key().empty()) {
+    RAMVOL_RETURN_IF_ERROR(validate_cache_key(source.first_key()));
+  }
   if (!source.layer_ids().empty() &&
       (source.size_bytes() == 0 || source.layer_ids_size() > static_cast<int>(kMaxLayerCount))) {
     return make_error(ErrorCode::kInvalidArgument, "layer_count={} exceeds {}, or size_bytes is 0",
@@ -152,6 +155,14 @@ Result<void> validate_create_request(const control::CreateVolumeRequest& request
   if (request.near_addresses_size() > kMaxNearAddressCount) {
     return make_error(ErrorCode::kInvalidArgument, "near_address_count={} exceeds {}",
                       request.near_addresses_size(), kMaxNearAddressCount);
+  }
+  int job_key_count = 0;
+  for (const control::CacheKeyList& list : request.job_caches()) {
+    job_key_count += list.keys_size();
+  }
+  if (job_key_count > kMaxJobCacheKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "job_key_count={} exceeds {}", job_key_count,
+                      kMaxJobCacheKeyCount);
   }
   const auto parameters = decode_record<VolumeParameters>(request.parameters());
   if (parameters != VolumeParameters{parameters.size_bytes, parameters.ttl, parameters.kind}) {

@@ -30,7 +30,8 @@ inline constexpr std::uint64_t kMinFilesVolumeBytes = 1 * kMiB;
 inline constexpr std::uint64_t kMaxVolumeBytes = std::uint64_t{1} << 40;
 inline constexpr Duration kMinTtl = 1s;
 inline constexpr Duration kMaxTtl = 24h * 36500;
-inline constexpr int kMaxCacheKeyCount = 16;  // Of one clone.
+inline constexpr int kMaxCacheKeyCount = 16;     // Of one clone.
+inline constexpr int kMaxJobCacheKeyCount = 64;  // In CreateVolumeRequest::job_caches.
 inline constexpr Duration kDefaultCacheTtl = 24h * 7;
 inline constexpr std::size_t kMaxTenantNameLength = 63;
 inline constexpr std::size_t kMaxTenantCount = 20'000;
@@ -64,6 +65,11 @@ Result<void> validate_tenant_name(std::string_view name);
 Result<void> validate_cache_key(std::string_view key);
 // A fallback key that ends in '*' stands for the keys that start with the rest of it.
 inline bool is_key_prefix(std::string_view key) { return key.ends_with('*'); }
+// Returns the key that the job of a cache's clone publishes. It is empty for any other source.
+inline const std::string& get_first_key(const control::CloneSource& source) {
+  return source.first_key().empty() && !source.cache_keys().empty() ? source.cache_keys(0)
+                                                                    : source.first_key();
+}
 // Every key but the first may be a prefix.
 Result<void> validate_cache_keys(const std::vector<std::string>& keys);
 

@@ -10,6 +10,14 @@
 
 namespace ramvol {
 
+void delete_refused_clone(ClientStack& stack, VolumeId clone_id, const Error& publication_error) {
+  if (publication_error.code != ErrorCode::kUnknownOutcome &&
+      publication_error.code != ErrorCode::kNoQuorum &&
+      publication_error.code != ErrorCode::kLost) {
+    delete_private_volume(stack, clone_id);
+  }
+}
+
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
                             Callback<VolumeRoute> callback) {
   const std::uint64_t size_bytes = creation.parameters.size_bytes;
@@ -20,7 +28,9 @@ void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& 
       .ttl = creation.parameters.ttl,
       .near_node = creation.near_node,
       .near_addresses = creation.near_addresses,
-      .job_kind = request_.may_write_key ? control::JOB_PUBLISHING : control::JOB_NO_SAVE};
+      .job_kind = request_.may_write_key ? control::JOB_PUBLISHING : control::JOB_NO_SAVE,
+      .first_key = result_->key,
+      .job_caches = creation.job_caches};
   root_client.clone_cache(clone_options_, [result = result_, callback = std::move(callback)](
                                               const Result<CacheClone>& clone) {
     callback(clone.map([&](const CacheClone& value) {
@@ -64,18 +74,36 @@ void JobCache::report_full_version(ClientStack& stack, const VolumeRoute& clone)
       !clone.parameters.is_private() || clone.layers.empty()) {
     return;
   }
+  const bool is_own_version = request_.may_write_key && result_->restored_key == result_->key;
+  const Result<void> result = is_own_version ? delete_full_version(stack, clone.volume_id)
+                                             : mark_full_version(stack, clone);
+  const std::string cause =
+      result && is_own_version
+          ? fmt::format(
+                "key={} is deleted, because this job has filled its clone; the next job starts "
+                "empty",
+                result_->key)
+          : fmt::format("the version of key={} has left this job no space{}",
+                        *result_->restored_key,
+                        result ? ", so later jobs that would restore it start empty" : "");
+  warn_of_publication(cause + ". Give it a larger size=, or give its tool a lower limit");
+}
+
+Result<void> JobCache::delete_full_version(ClientStack& stack, VolumeId clone_id) const {
+  return stack.wait_for_result<void>([&](const auto& callback) {
+    stack.get_root_client().delete_restored_version(result_->key, clone_id, callback);
+  });
+}
+
+Result<void> JobCache::mark_full_version(ClientStack& stack, const VolumeRoute& clone) const {
   control::MarkFullVersionRequest mark;
   mark.set_first_key(result_->key);
   mark.set_restored_key(*result_->restored_key);
   mark.set_version_id(get_value(clone.layers.back().volume_id));
   mark.set_size_bytes(clone.parameters.size_bytes);
   mark.set_job_kind(clone_options_.job_kind);
-  const Result<void> result = stack.wait_for_result<void>(
+  return stack.wait_for_result<void>(
       [&](const auto& callback) { stack.get_root_client().mark_full_version(mark, callback); });
-  warn_of_publication(fmt::format(
-      "the version of key={} has left this job no space{}. Give the cache a larger size=, or give "
-      "its tool a lower limit",
-      *result_->restored_key, result ? ", so later jobs that would restore it start empty" : ""));
 }
 
 void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
@@ -92,15 +120,13 @@ void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
   result_->is_published = result.has_value();
   if (!result) {
     const ErrorCode code = result.error().code;
-    const bool is_refused = code == ErrorCode::kAlreadyExists;
-    warn_of_publication(fmt::format("key={} {} version: {}", result_->key,
-                                    is_refused ? "keeps its" : "may still have its previous",
+    const std::string_view outcome = code == ErrorCode::kUnknownOutcome
+                                         ? "may still have its previous version"
+                                     : code == ErrorCode::kAlreadyExists ? "keeps its version"
+                                                                         : "is not published";
+    warn_of_publication(fmt::format("key={} {}: {}", result_->key, outcome,
                                     format_error(name_key_in_error(result.error()))));
-    // No eviction frees an unpublished clone, so it would fill its tenant's quota until its ttl
-    // ends.
-    if (is_refused || code == ErrorCode::kNotFound || code == ErrorCode::kPermissionDenied) {
-      delete_private_volume(stack, clone_id);
-    }
+    delete_refused_clone(stack, clone_id, result.error());
   }
 }
 

@@ -31,6 +31,10 @@ struct CacheResult {
   std::string publication_warning;  // Empty unless a publication was due and has failed.
 };
 
+// Deletes the clone if the root has refused its publication. No eviction frees it, so it would fill
+// its tenant's quota until its ttl ends.
+void delete_refused_clone(ClientStack& stack, VolumeId clone_id, const Error& publication_error);
+
 // Copies share the result.
 class JobCache {
  public:
@@ -54,7 +58,8 @@ class JobCache {
   std::shared_ptr<ChangeLog> create_change_log();
 
   // For a job that has failed. If the version that it has restored left it no space, lets later
-  // jobs start empty, since each would fail in the same way.
+  // jobs start empty, since each would fail in the same way. It deletes a key that it would have
+  // published, and marks any other.
   void report_full_version(ClientStack& stack, const VolumeRoute& clone);
 
   // Points the first key at the sealed clone, unless the job has skipped a version of that key
@@ -70,6 +75,9 @@ class JobCache {
   [[nodiscard]] const CacheResult& get_result() const { return *result_; }
 
  private:
+  Result<void> delete_full_version(ClientStack& stack, VolumeId clone_id) const;
+  Result<void> mark_full_version(ClientStack& stack, const VolumeRoute& clone) const;
+
   CacheRequest request_;                 // Without the keys that were skipped.
   std::shared_ptr<CacheResult> result_;  // A cancelled request can complete after this object ends.
   CloneCacheOptions clone_options_;

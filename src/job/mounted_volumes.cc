@@ -66,7 +66,8 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
       .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
       .near_node = options.near_node,
       .accepts_existing = true,
-      .near_addresses = net::list_interface_addresses()};
+      .near_addresses = net::list_interface_addresses(),
+      .job_caches = job_caches_};
   if (volume.cache) {
     volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
   } else if (volume.output) {
@@ -393,6 +394,11 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
 // created.
 Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requests,
                                            const std::function<bool()>& is_cancelled) {
+  for (const MountRequest& request : requests) {
+    if (request.cache && requests.size() > 1) {
+      job_caches_.push_back(request.cache->keys);
+    }
+  }
   for (const MountRequest& request : requests) {
     if (request.output && !is_cancelled()) {
       RAMVOL_RETURN_IF_ERROR(

@@ -133,6 +133,7 @@ class MountedVolumes {
   DirectoryGuard directory_guard_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
+  JobCacheKeys job_caches_;
   bool has_cache_timed_out_ = false;  // The job's further caches then do not wait.
   bool has_cancellation_ = false;     // A signal has asked for termination.
   // Neither the seal of a named volume nor the publication of an output can be undone, so a

@@ -6,6 +6,7 @@
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "control/limits.h"
+#include "job/job_cache.h"
 #include "net/socket.h"
 #include "wire/clocked_volume_io.h"
 
@@ -88,7 +89,9 @@ Result<void> publish_cache_version(ClientStack& stack, const std::string& key, D
     stack.get_root_client().clone_cache({.default_size_bytes = options.size_bytes,
                                          .ttl = kTemporaryVolumeTtl,
                                          .near_node = options.near_node,
-                                         .near_addresses = net::list_interface_addresses()},
+                                         .near_addresses = net::list_interface_addresses(),
+                                         .job_kind = control::JOB_IMPORT,
+                                         .first_key = key},
                                         callback);
   });
   RAMVOL_RETURN_IF_ERROR(clone);
@@ -96,8 +99,8 @@ Result<void> publish_cache_version(ClientStack& stack, const std::string& key, D
   Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(key, clone->route.volume_id, key_ttl, callback);
   });
-  if (!result && result.error().code == ErrorCode::kPermissionDenied) {
-    delete_private_volume(stack, clone->route.volume_id);
+  if (!result) {
+    delete_refused_clone(stack, clone->route.volume_id, result.error());
   }
   return result;
 }

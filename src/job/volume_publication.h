@@ -26,7 +26,7 @@ Result<void> publish_writable_volume(ClientStack& stack, const std::string& name
                                      const VolumeOptions& options,
                                      const ContentWriter& write_contents);
 
-// The volume starts empty, whatever version `key` has.
+// The volume starts empty, whatever version `key` has, and does not evict that.
 Result<void> publish_cache_version(ClientStack& stack, const std::string& key, Duration key_ttl,
                                    const VolumeOptions& options,
                                    const ContentWriter& write_contents);

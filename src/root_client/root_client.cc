@@ -188,6 +188,13 @@ class RootClient::Implementation {
       create.add_near_addresses(encode_record(address));
     }
     create.set_accepts_existing(options.accepts_existing);
+    int key_count = 0;
+    for (const std::vector<std::string>& keys : options.job_caches) {
+      key_count += static_cast<int>(keys.size());
+      if (key_count <= kMaxJobCacheKeyCount) {
+        create.add_job_caches()->mutable_keys()->Add(keys.begin(), keys.end());
+      }
+    }
     return create;
   }
 
@@ -354,12 +361,14 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
            .parameters = {options.size_bytes != 0 ? options.size_bytes : options.default_size_bytes,
                           options.ttl},
            .near_node = options.near_node,
-           .near_addresses = options.near_addresses});
+           .near_addresses = options.near_addresses,
+           .job_caches = options.job_caches});
   // The random name identifies this request, also to a root that has lost its request key.
   create.set_accepts_existing(true);
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
   create.mutable_source()->set_job_kind(options.job_kind);
+  create.mutable_source()->set_first_key(options.first_key);
   const Result<void> validation = validate_create_request(create);
   implementation_->call_leader(validation, std::move(request), convert_cache_clone,
                                std::move(callback));
@@ -391,7 +400,8 @@ void RootClient::request_output(const CreateOutputOptions& options,
                                implementation_->runtime.generate_random()),
            .parameters = options.parameters,
            .near_node = options.near_node,
-           .near_addresses = options.near_addresses});
+           .near_addresses = options.near_addresses,
+           .job_caches = options.job_caches});
   create.mutable_label()->set_output_name(options.name);
   create.set_replaces_output(options.replaces_existing);
   const Result<void> validation =
@@ -415,21 +425,38 @@ void RootClient::publish_output(const std::string& name, VolumeId volume_id, Dur
 void RootClient::delete_cache(const std::string& key, Callback<void> callback) {
   control::Request lookup;
   lookup.set_find_cache_key(key);
-  implementation_->call_leader<std::uint64_t>(
+  lookup.set_accepts_absent_key(true);
+  implementation_->call_leader<control::Response>(
       validate_cache_key(key), std::move(lookup),
-      [](control::Response&& response) { return response.publication_id(); },
-      [this, key, callback = std::move(callback)](const Result<std::uint64_t>& publication_id) {
-        if (!publication_id && publication_id.error().code != ErrorCode::kNotFound) {
-          return callback(tl::unexpected(publication_id.error()));
+      [](control::Response&& response) { return std::move(response); },
+      [this, key, callback = std::move(callback)](const Result<control::Response>& response) {
+        // A root of release 0.4.0 fails the lookup of an absent key.
+        if (!response && response.error().code != ErrorCode::kNotFound) {
+          return callback(tl::unexpected(response.error()));
         }
         control::Request request;
         request.mutable_delete_cache()->set_key(key);
-        request.mutable_delete_cache()->set_max_publication_id(publication_id.value_or(0));
+        if (response) {
+          request.mutable_delete_cache()->set_max_publication_id(response->publication_id());
+          request.mutable_delete_cache()->set_was_absent(response->is_key_absent());
+        }
         implementation_->call_leader<void>(
             {}, std::move(request), discard_response, [=](const Result<void>& result) {
-              callback(result && !publication_id ? tl::unexpected(publication_id.error()) : result);
+              callback(result && !response ? tl::unexpected(response.error()) : result);
             });
       });
+}
+
+// Volume ids and publication ids come from one sequence.
+void RootClient::delete_restored_version(const std::string& key, VolumeId clone_id,
+                                         Callback<void> callback) {
+  control::Request request;
+  control::DeleteCacheRequest& deletion = *request.mutable_delete_cache();
+  deletion.set_key(key);
+  deletion.set_max_publication_id(get_value(clone_id));
+  deletion.set_spares_later_version(true);
+  implementation_->call_leader<void>(validate_cache_key(key), std::move(request), discard_response,
+                                     std::move(callback));
 }
 
 void RootClient::mark_full_version(const control::MarkFullVersionRequest& mark,

@@ -45,6 +45,9 @@ struct RootClientOptions {
   std::uint32_t max_initial_feature_level = kMaxFeatureLevel;
 };
 
+// The keys of each cache of a job. The creation of its volumes evicts other keys first.
+using JobCacheKeys = std::vector<std::vector<std::string>>;
+
 struct CreateVolumeOptions {
   std::string name;
   VolumeParameters parameters;
@@ -57,6 +60,7 @@ struct CreateVolumeOptions {
   // Makes a clone of this sealed volume. A size_bytes of 0 then means the size of the parent.
   std::string parent_name;
   std::vector<VolumeId> layer_ids;  // Instead of a parent, for the target of a salvage.
+  JobCacheKeys job_caches;
 };
 
 struct CloneCacheOptions {
@@ -67,6 +71,8 @@ struct CloneCacheOptions {
   std::string near_node;
   std::vector<Address> near_addresses;
   control::CacheJobKind job_kind = control::JOB_UNKNOWN;
+  std::string first_key;  // The key to publish. Empty: the first of `keys`.
+  JobCacheKeys job_caches;
 };
 
 struct CreateOutputOptions {
@@ -76,6 +82,7 @@ struct CreateOutputOptions {
   bool replaces_existing = false;  // Otherwise an existing name is kAlreadyExists.
   std::string near_node;
   std::vector<Address> near_addresses;
+  JobCacheKeys job_caches;
 };
 
 struct CacheClone {
@@ -157,7 +164,10 @@ class RootClient : public VolumeLocator {
   void publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
                       Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);
-  // See controller/catalog/full_versions.h.
+  // Fails with kAlreadyExists if `key` was published after the creation of `clone_id`. Needs
+  // kPrivateVolumeFeatureLevel, since an earlier root ignores that condition.
+  void delete_restored_version(const std::string& key, VolumeId clone_id, Callback<void> callback);
+  // Needs kFullVersionFeatureLevel. See controller/catalog/full_versions.h.
   void mark_full_version(const control::MarkFullVersionRequest& mark, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);

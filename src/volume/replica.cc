@@ -6,6 +6,7 @@
 #include "raft/latest_renewal.h"
 #include "volume/apply.h"
 #include "volume/copy/copy_source.h"
+#include "wire/replacement_marker.h"
 #include "wire/salvage_marker.h"
 
 namespace ramvol {
@@ -48,7 +49,9 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
     return handle_layer_request(requester, request, trailer);
   }
-  if (store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) {
+  // Only an attach asks for the parameters. A replaced volume keeps its readers, and gets no more.
+  if ((store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) ||
+      (store_.identity->parameters.ttl == kReplacedVolumeTtl && requester.asks_for_parameters)) {
     return responder_.send_response(requester, Verdict::kRetired);
   }
   if (store_.identity->parameters.ttl == kPartialCopyTtl && needs_complete_copy(request)) {

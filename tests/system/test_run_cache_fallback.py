@@ -48,7 +48,7 @@ def test_version_with_an_unreadable_layer_before_its_checkpoint_is_skipped(start
 
 
 @pytest.mark.parametrize("has_later_version", [False, True])
-def test_job_that_fills_its_clone_marks_only_the_version_that_it_restored(
+def test_job_that_fills_its_clone_deletes_only_the_version_that_it_restored(
     start_cluster, has_later_version
 ):
     cluster = start_cluster(3)
@@ -66,5 +66,5 @@ def test_job_that_fills_its_clone_marks_only_the_version_that_it_restored(
         cluster.run(*make_arguments("mv first second"))
     process.communicate(timeout=30)
     assert process.returncode == 17
-    assert "key=key has left this job no space" in log_path.read_text()
+    assert ("key=key is deleted" in log_path.read_text()) != has_later_version
     assert cluster.run(*make_arguments("ls")).stdout == (b"second\n" if has_later_version else b"")

@@ -87,6 +87,11 @@ class RequestAuthorizer {
     for (const std::string& key : source.cache_keys()) {
       RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kRead, key));
     }
+    if (!source.first_key().empty()) {
+      RAMVOL_RETURN_IF_ERROR(
+          authorize_key(source.job_kind() == control::JOB_IMPORT ? Action::kWrite : Action::kRead,
+                        source.first_key()));
+    }
     const std::string& output_name = request.label().output_name();
     if (!output_name.empty()) {
       RAMVOL_RETURN_IF_ERROR(authorize_name(Action::kWrite, output_name));

@@ -5,6 +5,7 @@
 
 #include "auth/authorization.h"
 #include "auth/ticket.h"
+#include "control/limits.h"
 
 namespace ramvol {
 namespace {
@@ -25,10 +26,12 @@ std::string get_tenant_name(ClusterState& state, std::uint64_t tenant_id) {
 }
 
 AuditEvent describe_clone(const control::CreateVolumeRequest& request) {
-  if (request.source().cache_keys().empty()) {
+  const std::string& key = get_first_key(request.source());
+  if (key.empty()) {
     return {.action = "clone_volume", .name = request.label().name()};
   }
-  return {.action = "restore_cache", .name = request.source().cache_keys(0)};
+  const bool is_import = request.source().job_kind() == control::JOB_IMPORT;
+  return {.action = is_import ? "import_cache" : "restore_cache", .name = key};
 }
 
 AuditEvent describe_request(ClusterState& state, const control::Request& request) {

@@ -47,6 +47,11 @@ Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
   return {};
 }
 
+tl::unexpected<Error> make_absent_key_error(const std::string& key) {
+  return make_error(ErrorCode::kNotFound, "cache key={} does not exist; see `ramvol cache list`",
+                    key);
+}
+
 }  // namespace
 
 void erase_cache(ClusterState& state, const QualifiedName& key) {
@@ -78,7 +83,7 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
                       request.volume_id(), request.key());
   }
   if (volume == nullptr || volume->phase != control::PHASE_ACTIVE ||
-      volume->parameters.is_deleted != 0) {
+      volume->parameters.is_deleted != 0 || volume->is_replaced()) {
     return make_error(ErrorCode::kNotFound,
                       "volume_id={} was deleted, so it cannot become the version of cache key={}",
                       request.volume_id(), request.key());
@@ -127,18 +132,25 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const Qualif
   if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
     return record;
   }
-  return make_error(ErrorCode::kNotFound, "cache key={} does not exist; see `ramvol cache list`",
-                    key.name);
+  return make_absent_key_error(key.name);
 }
 
-void delete_cache(ClusterState& state, TenantId tenant_id,
-                  const control::DeleteCacheRequest& request) {
+Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
+                          const control::DeleteCacheRequest& request) {
   const QualifiedName key{tenant_id, request.key()};
   const control::CacheRecord* record = state.get_caches().find_record(key);
+  if (request.spares_later_version()) {
+    if (record == nullptr) {
+      return {};  // A recorded deletion would end the publications of jobs that started empty.
+    }
+    if (record->publication_id() > request.max_publication_id()) {
+      return make_error(ErrorCode::kAlreadyExists, "cache key={} has a later version", key.name);
+    }
+  }
   // A key that only later jobs have published is spared, as if the deletion had followed its lookup
   // at once. The earlier version may have been evicted, so the earlier jobs must still be refused.
-  const bool is_spared =
-      record != nullptr && get_lifetime_start(*record) > request.max_publication_id();
+  const bool is_spared = record != nullptr && request.max_publication_id() != 0 &&
+                         get_lifetime_start(*record) > request.max_publication_id();
   // The deletion is stored first, so that no failover leaves an erased key without it.
   if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
     state.get_key_deletions().record_deletion(
@@ -147,6 +159,10 @@ void delete_cache(ClusterState& state, TenantId tenant_id,
   if (record != nullptr && !is_spared) {
     erase_cache(state, key);
   }
+  if (is_spared && request.was_absent()) {
+    return make_absent_key_error(key.name);
+  }
+  return {};
 }
 
 void delete_expired_caches(ClusterState& state) {

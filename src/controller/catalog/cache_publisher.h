@@ -20,9 +20,9 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const Qualif
 
 // Also ends the publications of the clones that watch the key, even if that is absent. Does nothing
 // if a job that started after the request's lookup has published the absent key, since an earlier
-// attempt may have deleted it before that.
-void delete_cache(ClusterState& state, TenantId tenant_id,
-                  const control::DeleteCacheRequest& request);
+// attempt may have deleted it before that. Fails only if it spares such a later version.
+Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
+                          const control::DeleteCacheRequest& request);
 
 // Deletes `key`, which exists.
 void erase_cache(ClusterState& state, const QualifiedName& key);

@@ -19,9 +19,9 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     return context_.respond_done(origin,
                                  make_feature_level_error("this request", kCloneFeatureLevel));
   }
-  if (state_.get_feature_level() < kPrivateVolumeFeatureLevel && request.has_mark_full_version()) {
+  if (state_.get_feature_level() < kFullVersionFeatureLevel && request.has_mark_full_version()) {
     return context_.respond_done(
-        origin, make_feature_level_error("this request", kPrivateVolumeFeatureLevel));
+        origin, make_feature_level_error("this request", kFullVersionFeatureLevel));
   }
   const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
@@ -43,8 +43,11 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
         return context_.respond_done(origin, validation);
       }
       const Result<void> lookup = find_cache(state_, key).map([](const auto* /*record*/) {});
-      delete_cache(state_, tenant_id, request.delete_cache());
-      if (!lookup && request.attempt().number() == 1) {
+      if (const Result<void> deletion = delete_cache(state_, tenant_id, request.delete_cache());
+          !deletion) {
+        return context_.respond_done(origin, deletion);
+      }
+      if (!lookup && (request.attempt().number() == 1 || request.delete_cache().was_absent())) {
         return context_.respond_done(origin, lookup);
       }
       return respond_after_key_change(origin, key, std::nullopt);
@@ -52,8 +55,10 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
     case control::Request::kFindCacheKey: {
       const auto record = find_cache(state_, {tenant_id, request.find_cache_key()});
       control::Response response;
+      response.set_is_key_absent(!record);
       response.set_publication_id(state_.get_next_sequence() - 1);
-      return context_.respond(origin, record ? response : encode_error(record.error()));
+      return context_.respond(
+          origin, record || request.accepts_absent_key() ? response : encode_error(record.error()));
     }
     default:
       return respond_after_refresh(

@@ -75,6 +75,9 @@ std::uint64_t get_min_clone_bytes(const Volume& parent) {
 }
 
 std::uint64_t select_clone_bytes(const Volume& parent, const control::CloneSource& source) {
+  if (source.job_kind() == control::JOB_EXPORT) {
+    return kMinQuotaBytesPerVolume;  // It only keeps the version while the key moves on.
+  }
   const std::uint64_t size_bytes = source.size_bytes();
   return size_bytes != 0 && size_bytes >= get_min_clone_bytes(parent)
              ? size_bytes
@@ -96,7 +99,10 @@ control::Lineage inherit_from(const Volume& parent, control::CreateVolumeRequest
     lineage.add_layer_ids(get_value(layer_id));
   }
   lineage.add_layer_ids(get_value(parent.volume_id));
-  lineage.set_inherited_bytes(parent.live_bytes.value_or(0));
+  // The small clone of an export would be reported as nearly full.
+  if (request.source().job_kind() != control::JOB_EXPORT) {
+    lineage.set_inherited_bytes(parent.live_bytes.value_or(0));
+  }
   set_clone_parameters(request, select_clone_bytes(parent, request.source()), lineage);
   request.mutable_label()->set_possibly_incomplete(parent.label.possibly_incomplete());
   return lineage;
@@ -108,7 +114,7 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
   const std::string& name = source.parent_name();
   const Volume* parent =
       find_active_source(state.find_volume_by_name(qualify_source(request, name)));
-  if (parent == nullptr) {
+  if (parent == nullptr || parent->is_replaced()) {
     return make_unknown_volume_error(state, name);
   }
   if (parent->parameters.kind != VolumeKind::kFiles) {
@@ -140,11 +146,12 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
   } else if (std::ranges::any_of(request.source().cache_keys(), is_key_prefix)) {
     return make_feature_level_error("a key that ends in '*'", kPrivateVolumeFeatureLevel);
   }
+  const std::string& first_key = get_first_key(request.source());
+  const bool is_export = request.source().job_kind() == control::JOB_EXPORT;
   std::uint32_t skipped_key_bits = 0;
   for (int index = 0; index < request.source().cache_keys_size(); ++index) {
     const QualifiedName key = resolve_key_prefix(
-        state.get_caches(), qualify_source(request, request.source().cache_keys(index)),
-        request.source().cache_keys(0));
+        state.get_caches(), qualify_source(request, request.source().cache_keys(index)), first_key);
     const Volume* version = find_version(state, key);
     if (version == nullptr) {
       continue;
@@ -162,34 +169,32 @@ Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& reque
     if (should_wait_for_parent(state, *version, timing)) {
       return std::nullopt;
     }
-    if (check_parent(state, *version, timing.now)) {
+    const Result<void> check = check_parent(state, *version, timing.now);
+    if (check) {
       state.get_caches().record_use(key);
       control::Lineage lineage = inherit_from(*version, request);
       lineage.set_restored_key_index(index);
       lineage.set_skipped_key_bits(skipped_key_bits);
-      lineage.add_watched_keys(request.source().cache_keys(0));
-      if (index != 0) {
+      lineage.add_watched_keys(first_key);
+      if (key.name != first_key) {
         lineage.add_watched_keys(key.name);
       }
-      // No prefix selects a version whose publisher could not write the first key. A job that names
-      // such a version trusts it, and so does not inherit its limits.
       if (const control::CacheRecord* record = state.get_caches().find_record(key);
           !record->has_unrestricted_publisher() &&
-          (index == 0 || could_publisher_write(*record, request.source().cache_keys(0)))) {
+          state.get_feature_level() >= kInheritedPublisherFeatureLevel) {
         *lineage.mutable_inherited_publisher_patterns() = record->publisher_patterns();
       }
       return lineage;
     }
-    if (request.source().job_kind() == control::JOB_NONE) {
-      return make_error(ErrorCode::kNoQuorum, "the version of cache key={} is not usable: {}",
-                        key.name, check_parent(state, *version, timing.now).error().message);
+    if (is_export) {
+      return make_error(check.error().code, "the version of cache key={} is not usable: {}",
+                        key.name, check.error().message);
     }
     mark_rare_branch("root.skip_version");
     skipped_key_bits |= 1U << index;
   }
-  if (request.source().job_kind() == control::JOB_NONE && !request.source().cache_keys().empty()) {
-    return make_error(ErrorCode::kNotFound, "cache key={} has no version",
-                      request.source().cache_keys(0));
+  if (is_export) {
+    return make_error(ErrorCode::kNotFound, "cache key={} has no version", first_key);
   }
   return make_empty_lineage(request, skipped_key_bits);
 }
@@ -250,8 +255,8 @@ control::Lineage make_empty_lineage(control::CreateVolumeRequest& request,
                                     std::uint32_t skipped_key_bits) {
   control::Lineage lineage;
   lineage.set_skipped_key_bits(skipped_key_bits);
-  if (!request.source().cache_keys().empty()) {
-    lineage.add_watched_keys(request.source().cache_keys(0));
+  if (const std::string& first_key = get_first_key(request.source()); !first_key.empty()) {
+    lineage.add_watched_keys(first_key);
   }
   set_clone_parameters(request, decode_record<VolumeParameters>(request.parameters()).size_bytes,
                        lineage);

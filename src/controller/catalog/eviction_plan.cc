@@ -20,6 +20,9 @@ bool EvictionPlan::is_on_required_node(VolumeId volume_id) const {
 }
 
 bool EvictionPlan::add_next_key(TenantId tenant_id) {
+  if (!may_evict_) {
+    return false;
+  }
   const std::set<VolumeId>& layer_ids =
       state_.get_tenants().find_record_holder(tenant_id)->unreferenced_layer_ids;
   const CacheTable::UseIndex& versions = state_.get_caches().get_versions_by_use(tenant_id);

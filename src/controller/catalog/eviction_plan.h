@@ -15,7 +15,7 @@ namespace ramvol {
 
 class EvictionPlan {
  public:
-  // The plan frees none of `pinned_ids`, which are the layers of a clone that has no record yet.
+  // The plan frees none of `pinned_ids`, such as the layers of a clone that has no record yet.
   explicit EvictionPlan(ClusterState& state, std::vector<VolumeId> pinned_ids = {})
       : state_(state), pinned_ids_(std::move(pinned_ids)) {}
 
@@ -26,6 +26,9 @@ class EvictionPlan {
 
   // From now on, add_next_key() skips the versions that have no replica on one of `nodes`.
   void restrict_to_nodes(std::vector<Node*> nodes) { required_nodes_ = std::move(nodes); }
+
+  // From now on, add_next_key() adds nothing.
+  void forbid_evictions() { may_evict_ = false; }
 
   // Returns the tenant's reserved_bytes and volume_count as they will be after the plan.
   [[nodiscard]] TenantUsage get_planned_usage(TenantId tenant_id) const;
@@ -54,6 +57,7 @@ class EvictionPlan {
 
   ClusterState& state_;
   std::vector<VolumeId> pinned_ids_;
+  bool may_evict_ = true;
   std::vector<Node*> required_nodes_;  // Empty: no restriction.
   std::map<TenantId, TenantProgress> progress_by_tenant_;
   std::set<VolumeId> released_ids_;                     // The versions of the added keys.

@@ -59,7 +59,7 @@ Result<void> mark_full_version(ClusterState& state, TenantId tenant_id, const Cl
 
 bool is_version_full(const control::CacheRecord& record, const control::CloneSource& source,
                      std::uint64_t size_bytes) {
-  const std::string& first_key = source.cache_keys(0);
+  const std::string& first_key = get_first_key(source);
   return (source.job_kind() == control::JOB_PUBLISHING ||
           source.job_kind() == control::JOB_NO_SAVE) &&
          std::ranges::any_of(record.full_marks(), [&](const control::FullVersionMark& mark) {

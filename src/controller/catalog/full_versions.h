@@ -1,6 +1,7 @@
 // A version that leaves a job no space would fail every later job in the same way, since a failed
-// job publishes nothing. So that job marks the version, and jobs like it then start empty. The mark
-// ends with the key's next publication. It deletes nothing: a larger clone still gets the version.
+// job publishes nothing. Unless the job may delete the key as its own, it marks the version, and
+// jobs like it then start empty. The mark ends with the key's next publication. It deletes nothing:
+// a larger clone still gets the version.
 #pragma once
 
 #include "controller/state/cluster_state.h"

@@ -13,14 +13,18 @@ namespace {
 // Keeps a key's record within a page. An omitted pattern only hides the version from some prefixes.
 constexpr std::size_t kMaxPublisherPatternBytes = 1024;
 
-}  // namespace
+bool has_matching_pattern(const google::protobuf::RepeatedPtrField<std::string>& patterns,
+                          const std::string& key) {
+  return std::ranges::any_of(
+      patterns, [&](const std::string& pattern) { return matches_pattern(pattern, key); });
+}
 
 bool could_publisher_write(const control::CacheRecord& record, const std::string& key) {
   return record.has_unrestricted_publisher() ||
-         std::ranges::any_of(record.publisher_patterns(), [&](const std::string& pattern) {
-           return matches_pattern(pattern, key);
-         });
+         has_matching_pattern(record.publisher_patterns(), key);
 }
+
+}  // namespace
 
 control::CachePublisher describe_publisher(const Claims& claims, TenantId tenant_id) {
   control::CachePublisher publisher;
@@ -34,7 +38,13 @@ control::CachePublisher describe_publisher(const Claims& claims, TenantId tenant
 void restrict_publisher(const Volume& clone, const std::string& key,
                         control::CachePublisher& publisher) {
   const auto& inherited_patterns = clone.lineage.inherited_publisher_patterns();
-  if (inherited_patterns.empty()) {
+  if (inherited_patterns.empty() || clone.lineage.watched_keys().empty()) {
+    return;
+  }
+  // A pull request that restores `main` passes on only files that are more trusted than its own.
+  const std::string& restored_key = *clone.lineage.watched_keys().rbegin();
+  if (!publisher.is_unrestricted() && !has_matching_pattern(publisher.patterns(), restored_key) &&
+      !has_matching_pattern(inherited_patterns, key)) {
     return;
   }
   if (publisher.is_unrestricted()) {

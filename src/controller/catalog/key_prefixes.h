@@ -8,8 +8,6 @@
 
 namespace ramvol {
 
-bool could_publisher_write(const control::CacheRecord& record, const std::string& key);
-
 control::CachePublisher describe_publisher(const Claims& claims, TenantId tenant_id);
 
 // Leaves the `publisher` of `key` only the rights in Lineage::inherited_publisher_patterns of

@@ -21,7 +21,18 @@ void Controller::start_output_request(const RequestOrigin& origin, const control
   if (request.has_create_output()) {
     return create_volume(origin, request.create_output(), timeout);
   }
-  publish_output(origin, TenantId{request.tenant_id()}, request.publish_output(), timeout);
+  // An earlier creation of the name gets its time. Otherwise the publication aborts it.
+  const QualifiedName name{TenantId{request.tenant_id()}, request.publish_output().name()};
+  const Time deadline = context_.runtime.get_time() + timeout;
+  pending_answers_.add_step(timeout, [=, this](bool is_overdue) {
+    const Volume* holder = state_.find_volume_by_name(name);
+    if (holder != nullptr && holder->phase == control::PHASE_CREATING && !is_overdue) {
+      return false;
+    }
+    publish_output(origin, name.tenant_id, request.publish_output(),
+                   std::max(deadline - context_.runtime.get_time(), Duration::zero()));
+    return true;
+  });
 }
 
 // The leader of an unsealed volume must answer before that volume is replaced. If the root did not

@@ -1,11 +1,34 @@
 #include "controller/catalog/skipped_version.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/state/layer_health.h"
 #include "wire/layers.h"
 
 namespace ramvol {
+namespace {
+
+bool has_dead_majority(const Volume* volume) {
+  return volume != nullptr && !volume->has_quorum([](const PlacedReplica& replica) {
+    return !replica.is_destroyed() && !replica.node->is_dead_or_gone();
+  });
+}
+
+// Dead nodes may return, but a cache can be recomputed, and all its jobs are cold meanwhile.
+bool is_version_abandoned(ClusterState& state, const Volume& version, Time now) {
+  const control::VolumeState version_state = assess_with_layers(state, version, now).state;
+  const auto has_dead_layer = [&](VolumeId layer_id) {
+    return has_dead_majority(state.find_volume(layer_id));
+  };
+  return version_state == control::VOLUME_LOST ||
+         (version_state == control::VOLUME_UNAVAILABLE &&
+          (has_dead_majority(&version) ||
+           std::ranges::any_of(version.get_layer_ids(), has_dead_layer)));
+}
+
+}  // namespace
 
 Result<void> check_skipped_version(ClusterState& state, TenantId tenant_id,
                                    const control::PublishCacheRequest& request, Time now) {
@@ -21,7 +44,7 @@ Result<void> check_skipped_version(ClusterState& state, TenantId tenant_id,
     return {};
   }
   const Volume& version = *state.find_volume(VolumeId{record->volume_id()});
-  if (assess_with_layers(state, version, now).state == control::VOLUME_LOST ||
+  if (is_version_abandoned(state, version, now) ||
       version.parameters.layer_count >= kMaxLayerCount) {
     return {};
   }

@@ -6,7 +6,7 @@
 namespace ramvol {
 
 // Returns kAlreadyExists if the creation of the request's clone had to skip the version of its key,
-// and the key has a version that later jobs can restore, now or after an outage.
+// and the key has a version that later jobs can restore, now or once suspect nodes return.
 Result<void> check_skipped_version(ClusterState& state, TenantId tenant_id,
                                    const control::PublishCacheRequest& request, Time now);
 

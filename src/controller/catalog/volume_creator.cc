@@ -11,11 +11,14 @@
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/state_names.h"
+#include "controller/access/request_access.h"
 #include "controller/catalog/clone_source.h"
 #include "controller/catalog/output_publisher.h"
 #include "controller/catalog/root_space.h"
+#include "controller/catalog/spared_versions.h"
 #include "controller/catalog/tenant_quota.h"
 #include "controller/catalog/volume_lifetime.h"
+#include "controller/catalog/volume_parameters.h"
 #include "controller/recovery/recovery_tracker.h"
 #include "controller/state/volume_health.h"
 
@@ -232,16 +235,7 @@ bool VolumeCreator::start_plan(Creation& creation) {
   } else if (const Result<void> check = check_new_volume(state_, waiter.request, now); !check) {
     refusal = check;
   } else {
-    refusal = place_volume(creation, **lineage);
-    // No plan evicts the new clone's own layers. If only those are in the way, every job with that
-    // key would fail, so this one evicts them and starts empty. An export fails instead.
-    if (!refusal && refusal.error().code == ErrorCode::kNoSpace &&
-        (*lineage)->has_restored_key_index() &&
-        waiter.request.source().job_kind() != control::JOB_NONE) {
-      waiter.lacks_space_for_version = true;
-      refusal = place_volume(creation,
-                             make_empty_lineage(waiter.request, (*lineage)->skipped_key_bits()));
-    }
+    refusal = place_with_fewest_evictions(creation, **lineage);
     if (refusal) {
       return false;
     }
@@ -251,12 +245,59 @@ bool VolumeCreator::start_plan(Creation& creation) {
   return true;
 }
 
-Result<void> VolumeCreator::place_volume(Creation& creation, const control::Lineage& lineage) {
+Result<void> VolumeCreator::place_with_fewest_evictions(Creation& creation,
+                                                        const control::Lineage& lineage) {
+  Waiter& waiter = creation.waiters.front();
+  const auto lacks_space = [](const Result<void>& result) {
+    return !result && result.error().code == ErrorCode::kNoSpace;
+  };
+  const std::vector<VolumeId> named_ids = list_named_versions(state_, waiter.request);
+  Result<void> result = place_volume(creation, lineage, named_ids);
+  if (!lacks_space(result) || named_ids.empty() ||
+      must_spare_versions(context_.get_principal(waiter.origin).claims, waiter.request)) {
+    return result;
+  }
+  result = place_volume(creation, lineage, {});
+  // No plan evicts the new clone's own layers. If only those are in the way, every job with that
+  // key would fail, so this one evicts them and starts empty.
+  if (lacks_space(result) && lineage.has_restored_key_index()) {
+    waiter.lacks_space_for_version = true;
+    return place_volume(creation, make_empty_lineage(waiter.request, lineage.skipped_key_bits()),
+                        {});
+  }
+  return result;
+}
+
+// A layer that was just sealed still counts with its whole size, until all its replicas have
+// reported. It cannot grow, so the clone may already use the rest of that.
+std::uint64_t VolumeCreator::compute_added_quota_bytes(const VolumeParameters& parameters,
+                                                       const std::vector<VolumeId>& layer_ids) {
+  std::uint64_t quota_bytes = get_quota_bytes(parameters);
+  for (const VolumeId layer_id : layer_ids) {
+    Volume* layer = state_.find_volume(layer_id);
+    if (layer != nullptr && layer->is_sealed && layer->parameters.sealed_page_count == 0) {
+      reconcile_parameters(context_, *layer);  // The placement then expects its nodes' space too.
+      const std::uint64_t counted_bytes = get_quota_bytes(layer->parameters);
+      const std::uint64_t unused_bytes =
+          counted_bytes - std::min(counted_bytes, get_final_quota_bytes(*layer));
+      quota_bytes -= std::min(quota_bytes, unused_bytes);
+    }
+  }
+  return quota_bytes;
+}
+
+Result<void> VolumeCreator::place_volume(Creation& creation, const control::Lineage& lineage,
+                                         std::vector<VolumeId> spared_ids) {
   const Waiter& waiter = creation.waiters.front();
   const QualifiedName name = get_qualified_name(waiter.request.label());
-  const std::uint64_t quota_bytes =
-      get_quota_bytes(decode_record<VolumeParameters>(waiter.request.parameters()));
-  EvictionPlan evictions(state_, decode_volume_ids(lineage.layer_ids()));
+  const std::vector<VolumeId> layer_ids = decode_volume_ids(lineage.layer_ids());
+  const std::uint64_t quota_bytes = compute_added_quota_bytes(
+      decode_record<VolumeParameters>(waiter.request.parameters()), layer_ids);
+  spared_ids.insert(spared_ids.end(), layer_ids.begin(), layer_ids.end());
+  EvictionPlan evictions(state_, std::move(spared_ids));
+  if (waiter.request.source().job_kind() == control::JOB_EXPORT) {
+    evictions.forbid_evictions();
+  }
   const Time now = context_.runtime.get_time();
   const bool may_await_shrink = now < waiter.shrink_deadline ||
                                 (membership_.is_warming_up() && now + kPlanTime < waiter.deadline);
@@ -337,11 +378,12 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
 void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
   for (const Waiter& waiter : std::exchange(creation.waiters, {})) {
-    const bool is_creator = waiter.request.label().creator_id() == volume.label.creator_id();
-    const bool is_created = is_creator && waiter.request.request_key() == volume.request_key;
     // A token needs no pattern for the random name of its clone, so it must get no other volume.
-    const bool accepts_existing =
-        waiter.request.accepts_existing() && (is_creator || !has_random_name(waiter.request));
+    // A retry can have another credential than its first attempt, as during a rotation.
+    const bool may_write = can_access_volume(state_, context_.get_principal(waiter.origin).claims,
+                                             Action::kWrite, volume);
+    const bool is_created = may_write && waiter.request.request_key() == volume.request_key;
+    const bool accepts_existing = may_write && waiter.request.accepts_existing();
     if (const Result<void> check =
             is_created ? check_inherited_creation(context_, volume) : Result<void>();
         !check) {
@@ -355,7 +397,7 @@ void VolumeCreator::answer_waiters(Creation& creation, const Volume& volume) {
         route.add_warnings(fmt::format(
             "cache key={} starts empty, because the cluster or the tenant's quota has no space for "
             "a clone beside its version, which may have been evicted",
-            waiter.request.source().cache_keys(0)));
+            get_first_key(waiter.request.source())));
       }
       context_.respond_with_route(waiter.origin, std::move(route));
     } else {

@@ -50,8 +50,13 @@ class VolumeCreator {
   void check_plan(Creation& creation, Volume& volume);
   // Returns whether the next waiter should be tried.
   bool start_plan(Creation& creation);
+  // Like place_volume(). Evicts the keys that the request names last, if it may at all.
+  Result<void> place_with_fewest_evictions(Creation& creation, const control::Lineage& lineage);
   // Adds a plan for the first waiter, unless it has to wait for space or nodes.
-  Result<void> place_volume(Creation& creation, const control::Lineage& lineage);
+  Result<void> place_volume(Creation& creation, const control::Lineage& lineage,
+                            std::vector<VolumeId> spared_ids);
+  std::uint64_t compute_added_quota_bytes(const VolumeParameters& parameters,
+                                          const std::vector<VolumeId>& layer_ids);
   [[nodiscard]] PlacementRequest make_placement_request(
       const control::CreateVolumeRequest& request);
   [[nodiscard]] Placement choose_initial_nodes(const control::CreateVolumeRequest& request);

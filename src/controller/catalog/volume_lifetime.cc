@@ -110,7 +110,8 @@ void delete_volume_on_request(ClusterState& state, Volume& volume) {
 // Its readers hold the new ttl, so its group retires it soon after the last of them.
 void replace_volume(ClusterState& state, Volume& volume) {
   const std::string name = fmt::format("{}{:x}", kReplacedNamePrefix, get_value(volume.volume_id));
-  if (!volume.has_known_seal() || volume.is_retired || volume.phase != control::PHASE_ACTIVE ||
+  if (state.get_feature_level() < kReplacedVolumeFeatureLevel || !volume.has_known_seal() ||
+      volume.is_retired || volume.phase != control::PHASE_ACTIVE ||
       volume.parameters.is_deleted != 0 || volume.lineage.is_published() ||
       state.find_volume_by_name(volume.qualify_name(name)) != nullptr) {
     return delete_volume_on_request(state, volume);
@@ -122,6 +123,7 @@ void replace_volume(ClusterState& state, Volume& volume) {
   state.update_volume(volume, [&] {
     volume.lineage.set_replaced_name(volume.get_name());
     volume.lineage.set_is_renamed(true);
+    volume.answers_retries = !volume.request_key.empty();
     volume.label.set_name(name);
     volume.parameters.ttl = kReplacedVolumeTtl;
     if (state.is_from_earlier_epoch(volume.volume_id)) {

@@ -16,8 +16,8 @@ void delete_expired_volume(ClusterState& state, Volume& volume);
 // no clone needs it.
 void delete_volume_on_request(ClusterState& state, Volume& volume);
 
-// Frees the volume's name for an output. A sealed volume remains under another name for as long as
-// it has readers. Any other is deleted.
+// Frees the volume's name for an output. From kReplacedVolumeFeatureLevel on, a sealed volume
+// remains under another name for the readers that it has. Any other is deleted.
 void replace_volume(ClusterState& state, Volume& volume);
 
 // Idempotent. From now on no record of a previous root deletes the volume.

@@ -83,6 +83,12 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
         "deleted when nothing refers to it",
         volume.get_name());
   }
+  if (volume.is_replaced()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume={} cannot be updated: an output has replaced it, and it is deleted "
+                      "when its last reader has left",
+                      volume.get_name());
+  }
   if (volume.parameters.is_unpublished_output() && request.has_ttl_ns() &&
       !is_salvage_update(state, request)) {
     return make_error(ErrorCode::kBusy, "volume={} gets its ttl when its job publishes it as {}",

@@ -66,14 +66,6 @@ void account_leader(Volume& volume, int sign) {
   }
 }
 
-// A sealed volume still reserves its whole size until every replica has reported the seal. By that
-// size, the latest publications of a busy fleet would hide its largest keys.
-std::uint64_t get_final_quota_bytes(const Volume& sealed_volume) {
-  return sealed_volume.parameters.sealed_page_count != 0
-             ? get_quota_bytes(sealed_volume.parameters)
-             : get_quota_bytes({.size_bytes = sealed_volume.get_used_bytes()});
-}
-
 }  // namespace
 
 ClusterState::ClusterState(RecordStore& store, std::uint64_t epoch, std::size_t cell_size)
@@ -452,8 +444,10 @@ Volume* ClusterState::find_deleted_volume(const std::string& request_key,
        entry != deleted_request_keys_.end() && entry->first == hash; ++entry) {
     if (Volume* volume = find_volume(entry->second);
         volume->get_tenant_id() == name.tenant_id && volume->request_key == request_key) {
-      return volume->get_name() == name.name || volume->parameters.is_deleted != 0 ? volume
-                                                                                   : nullptr;
+      return volume->get_name() == name.name || volume->lineage.replaced_name() == name.name ||
+                     volume->parameters.is_deleted != 0
+                 ? volume
+                 : nullptr;
     }
   }
   return nullptr;

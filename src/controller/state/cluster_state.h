@@ -14,6 +14,7 @@
 #include <span>
 #include <string>
 
+#include "base/feature_level.h"
 #include "controller/access/access_table.h"
 #include "controller/access/token_table.h"
 #include "controller/catalog/cache_table.h"
@@ -79,7 +80,8 @@ class ClusterState {
   }
   // Returns whether an earlier root may have added nodes that no answering node had heard of.
   [[nodiscard]] bool may_have_uncounted_nodes() const {
-    return epoch_ > 1 && !is_previous_node_count_proven_ && !get_recovery().ignores_unknown_nodes();
+    return epoch_ > 1 && get_feature_level() >= kProvenNodeCountFeatureLevel &&
+           !is_previous_node_count_proven_ && !get_recovery().ignores_unknown_nodes();
   }
   // Only then may a layer of an earlier epoch be freed.
   [[nodiscard]] bool knows_all_clones() const {

@@ -39,6 +39,12 @@ std::uint64_t get_quota_bytes(const VolumeParameters& parameters) {
                                                : parameters.size_bytes);
 }
 
+std::uint64_t get_final_quota_bytes(const Volume& sealed_volume) {
+  return sealed_volume.parameters.sealed_page_count != 0
+             ? get_quota_bytes(sealed_volume.parameters)
+             : get_quota_bytes({.size_bytes = sealed_volume.get_used_bytes()});
+}
+
 TenantTable::TenantTable(RecordStore& store) : store_(store) {
   update_tenant(kDefaultTenantId, [](Tenant& /*tenant*/) {});
 }

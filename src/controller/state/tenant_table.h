@@ -40,6 +40,10 @@ struct Tenant {
 // unused reservation its pages, and at least kMinQuotaBytesPerVolume.
 [[nodiscard]] std::uint64_t get_quota_bytes(const VolumeParameters& parameters);
 
+// A sealed volume still reserves its whole size until every replica has reported the seal. Returns
+// what it counts from then on.
+[[nodiscard]] std::uint64_t get_final_quota_bytes(const Volume& sealed_volume);
+
 class TenantTable {
  public:
   // Ordered by descending TenantUsage::reserved_bytes.

@@ -130,6 +130,7 @@ struct Volume {
     return is_sealed || parameters.sealed_page_count != 0 || label.output_publication_id() != 0;
   }
   [[nodiscard]] bool may_accept_writes() const { return !has_known_seal() && !is_retired; }
+  [[nodiscard]] bool is_replaced() const { return !lineage.replaced_name().empty(); }
   [[nodiscard]] bool is_root() const { return is_root_volume(volume_id); }
 
   // A recovered root may know it only from a replica that was replaced long ago.

@@ -151,5 +151,64 @@ TEST_F(CacheDeletion, DeletesTheVersionOfAnEarlierJobThatHasReplacedALaterOne) {
   EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
 }
 
+TEST_F(CacheDeletion, OfAnAbsentKeyDeletesAVersionThatIsPublishedAfterItsLookup) {
+  const VolumeId first_job_id = start_job({"key"});
+  const VolumeId second_job_id = start_job({"key"});
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.request().has_delete_cache() ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto deletion = cluster.add_client().call_root(&RootClient::delete_cache, "key");
+  cluster.advance_time(50ms);
+  ASSERT_OK(publish_clone("key", first_job_id));
+
+  network.set_frame_filter({});
+  network.release_held_frames();
+
+  EXPECT_OK(deletion.wait_for_result());
+  EXPECT_ERROR(publish_clone("key", second_job_id), ErrorCode::kNotFound);
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
+// A client of release 0.4.0 sends this after the lookup of an absent key.
+TEST_F(CacheDeletion, WithoutASequenceSparesNothing) {
+  const VolumeId job_id = start_job({"key"});
+  publish_version("key", "version1");
+  control::Request request;
+  request.mutable_delete_cache()->set_key("key");
+
+  ASSERT_OK(call_root(&RootClient::send_request, request,
+                      cluster.get_operator_client().get_runtime().get_time()));
+
+  EXPECT_ERROR(publish_clone("key", job_id), ErrorCode::kNotFound);
+}
+
+TEST_F(CacheDeletion, EndsThePublicationOfAJobThatHasSkippedItsFirstKey) {
+  publish_version("main", "fallback");
+  for (const std::vector<std::string>& keys :
+       {std::vector<std::string>{"main"}, std::vector<std::string>()}) {
+    const CloneCacheOptions options{
+        .keys = keys, .default_size_bytes = kMiB, .ttl = 15s, .first_key = "branch"};
+    const VolumeRoute route = call_root(&RootClient::clone_cache, options).value().route;
+    register_volume(cluster.get_volumes(), route);
+    ASSERT_OK(write_and_release(route.volume_id, "job data"));
+
+    EXPECT_ERROR(call_root(&RootClient::delete_cache, "branch"), ErrorCode::kNotFound);
+
+    EXPECT_ERROR(publish_clone("branch", route.volume_id), ErrorCode::kNotFound);
+  }
+}
+
+TEST_F(CacheDeletion, OfARestoredVersionSparesALaterOne) {
+  publish_version("key", "version1");
+  const VolumeId job_id = start_job({"key"});
+  publish_version("key", "version2");
+
+  EXPECT_ERROR(call_root(&RootClient::delete_restored_version, "key", job_id),
+               ErrorCode::kAlreadyExists);
+
+  EXPECT_OK(call_root(&RootClient::delete_restored_version, "key", start_job({"key"})));
+  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
+}
+
 }  // namespace
 }  // namespace ramvol::sim

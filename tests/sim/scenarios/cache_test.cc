@@ -67,6 +67,20 @@ TEST(SkippedVersion, CausesAWarningAlsoIfItReturnsBeforeTheAnswer) {
   }
 }
 
+TEST(SkippedVersion, IsReplacedOnceMostOfItsNodesAreDead) {
+  CloneScenario scenario({.seed = 1, .node_count = 7});
+  const VolumeId version_id = scenario.publish_version("key", "version1");
+  const std::vector<SimulatedNode*> followers = scenario.cluster.get_followers(version_id);
+  std::ranges::for_each(followers, &SimulatedNode::stop_daemon);
+  scenario.cluster.advance_time(ControlTuning().dead_timeout + 10s);
+
+  const VolumeId cold_id = scenario.publish_version("key", "cold run");
+
+  EXPECT_EQ(scenario.clone_cache({"key"}).route.layers.back().volume_id, cold_id);
+  std::ranges::for_each(followers, &SimulatedNode::start_daemon);
+  EXPECT_TRUE(scenario.wait_for_volumes({cold_id}));
+}
+
 TEST(SkippedVersion, IsReplacedOnlyIfItIsLost) {
   CloneScenario scenario({.seed = 1, .node_count = 7});
   SimulatedCluster& cluster = scenario.cluster;

@@ -115,6 +115,18 @@ TEST_F(Quota, StartsAJobEmptyIfItsCloneFitsOnlyWithoutItsVersion) {
   EXPECT_EQ(read_as(red, "key"), "new text");
 }
 
+TEST_F(Quota, CountsOnlyThePagesOfAParentWhoseReplicaHasNotReportedTheSeal) {
+  const VolumeId parent_id = create_as(red, {"parent", {4 * kMiB}}).value().volume_id;
+  SimulatedNode& follower = *cluster.get_followers(parent_id).back();
+  follower.stop_daemon();
+  ASSERT_OK(fill_and_seal(parent_id, "contents", 64 * kKiB));
+
+  EXPECT_OK(create_as(red, {.name = "clone", .parent_name = "parent"}));
+
+  EXPECT_ERROR(create_as(red, {.name = "second", .parent_name = "parent"}), ErrorCode::kNoSpace);
+  follower.start_daemon();
+}
+
 TEST_F(Quota, KeepsAVersionWhoseEvictionWouldNotMakeRoomForItsClone) {
   publish_as(red, {"key"});
   ASSERT_OK(create_as(red, {"named", {7 * kMiB / 2}}));

@@ -185,6 +185,43 @@ TEST_F(Outputs, KeepTheReplacedVolumeForAReaderThatRestartedDaemonsHaveForgotten
   EXPECT_TRUE(wait_for_volumes({output_id}));
 }
 
+TEST_F(Outputs, GiveTheReplacedVolumeNoFurtherReader) {
+  const VolumeId replaced_id = create_parent("artifact", "original");
+  const Attachment reader = cluster.attach_reader(replaced_id).value();
+  ASSERT_OK(publish_output(seal_output(/*replaces_existing=*/true)));
+  cluster.advance_time(1s);
+  const std::string name = call_root(&RootClient::locate_volume, replaced_id).value().name;
+
+  EXPECT_ERROR(cluster.attach_reader(replaced_id), ErrorCode::kNotFound);
+  EXPECT_ERROR(clone_volume(name, "clone"), ErrorCode::kNotFound);
+  EXPECT_ERROR(call_root(&RootClient::update_volume, replaced_id, VolumeUpdate{.ttl = 0s}),
+               ErrorCode::kInvalidArgument);
+  EXPECT_OK(reader.read_bytes(0, 4));
+}
+
+TEST(OutputBeforeFinalization, DeletesTheSealedVolumeThatItReplaces) {
+  OutputScenario scenario({.node_count = 3, .feature_level = kReplacedVolumeFeatureLevel - 1});
+  scenario.create_parent("artifact", "original");
+
+  ASSERT_OK(scenario.publish_output(scenario.seal_output(/*replaces_existing=*/true)));
+
+  EXPECT_EQ(scenario.call_root(&RootClient::list_volumes).value().size(), 1);
+}
+
+TEST(OutputBesideAStoppedNode, IsPublishedOnceAnEarlierCreationHasFailed) {
+  OutputScenario scenario({.node_count = 3});
+  const VolumeId output_id = scenario.seal_output();
+  scenario.cluster.get_followers(scenario.get_root_id()).front()->pause_host();
+  const auto creation = scenario.cluster.add_client().call_root(
+      &RootClient::create_volume, CreateVolumeOptions{"artifact", {kMiB}});
+  scenario.cluster.advance_time(2s);
+
+  EXPECT_OK(scenario.publish_output(output_id));
+
+  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kNoQuorum);
+  std::ranges::for_each(scenario.cluster.get_nodes(), &SimulatedNode::resume_host);
+}
+
 TEST_F(Outputs, ReplaceNothingOnceTheyAreLost) {
   const VolumeId output_id = seal_output(/*replaces_existing=*/true);
   cluster.advance_time(1s);

@@ -78,6 +78,12 @@ class RandomRootRequests : public testing::TestWithParam<std::tuple<std::uint64_
     creation.set_parameters(encode_record(
         VolumeParameters{draw_size_bytes(), Duration(draw_ttl_ns()),
                          random.draw_boolean(0.9) ? VolumeKind::kFiles : VolumeKind::kBlock}));
+    while (random.draw_boolean(0.2)) {
+      control::CacheKeyList& list = *creation.add_job_caches();
+      while (random.draw_boolean(0.6)) {
+        list.add_keys(draw_name());
+      }
+    }
     if (random.draw_boolean(0.05)) {
       creation.set_min_created_id(draw_id());
     }
@@ -91,6 +97,9 @@ class RandomRootRequests : public testing::TestWithParam<std::tuple<std::uint64_
     source.set_job_kind(static_cast<control::CacheJobKind>(random.draw_integer(0, 5)));
     while (random.draw_boolean(is_cache ? 0.6 : 0.05)) {
       source.add_cache_keys(draw_name());
+    }
+    if (random.draw_boolean(0.2)) {
+      source.set_first_key(draw_name());
     }
     if (random.draw_boolean(is_cache ? 0.05 : 0.8)) {
       source.set_parent_name(draw_name());
@@ -188,6 +197,7 @@ class RandomRootRequests : public testing::TestWithParam<std::tuple<std::uint64_
                    : request.mutable_update_volume()->set_size_bytes(draw_size_bytes());
       case 10:
         request.mutable_delete_cache()->set_key(draw_name());
+        request.mutable_delete_cache()->set_spares_later_version(random.draw_boolean(0.3));
         return request.mutable_delete_cache()->set_max_publication_id(draw_id());
       case 11: {
         const control::VolumeSummary& version = draw_recent_element(listed_volumes);

@@ -59,6 +59,20 @@ TEST_F(SecretRotation, NeedsNoElectionAndFailsNoWriterOrToken) {
   expect_only_new_secret();
 }
 
+// A client that the rotation disconnects repeats its request with the interim token.
+TEST_F(SecretRotation, DoesNotMakeACreationFindItsOwnVolumeExisting) {
+  control::Request request;
+  request.mutable_create_volume()->set_request_key("12345678");
+  request.mutable_create_volume()->mutable_label()->set_name("volume");
+  request.mutable_create_volume()->set_parameters(encode_record(VolumeParameters{kMiB}));
+  ASSERT_OK(add_secret_holder(kOldSecret).send_request(request));
+
+  const Result<control::Response> retry = add_token_holder("default").send_request(request);
+
+  ASSERT_OK(retry);
+  EXPECT_TRUE(retry->route().is_created());
+}
+
 TEST_F(SecretRotation, OutlastsTheAnchorsSecretInARestartWithoutTheRoot) {
   start_load(3);
   ASSERT_OK(finish_rotation(start_rotation()));
