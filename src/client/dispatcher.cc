@@ -4,6 +4,7 @@
 
 #include "base/tuning.h"
 #include "client/channel.h"
+#include "wire/volume_state.h"
 
 namespace ramvol {
 
@@ -15,6 +16,7 @@ Dispatcher::Dispatcher(Runtime& runtime, VolumeLocator& locator, DataClientOptio
       links_(runtime, flow_, *this, {}, Hello::Role::kClient),
       running_clock_(client_tuning::kMaxRunningStep),
       read_cache_(options_.read_cache_bytes) {
+  links_.set_idle_timeout(2 * kRenewalInterval);
   runtime_.add_poller(*this);
 }
 

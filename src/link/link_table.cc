@@ -1,6 +1,7 @@
 #include "link/link_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/coverage.h"
 #include "base/tuning.h"
@@ -11,6 +12,7 @@ namespace {
 // How long an attempt waits for a daemon whose kernel has accepted it: 8 s. If a slow CPU needs
 // longer for all handshakes than each may take, none ever completes.
 constexpr int kMaxAcceptScans = 4 * link_tuning::kMaxSilentScans;
+constexpr int kMaxIdleTimeoutDoublings = 6;
 
 }  // namespace
 
@@ -49,7 +51,7 @@ ConnectionId LinkTable::acquire_connection(const Member& member) {
     link.path.node_address = member.address;
   }
   link.idle_scan_count = 0;
-  link.is_awaiting_frame = true;
+  link.is_awaiting_frame = link.was_used = true;
   if (scan_time_ == kNever) {
     scan_time_ = runtime_.get_time() + link_tuning::kScanInterval;
     runtime_.request_poll();
@@ -178,11 +180,40 @@ void LinkTable::close_link(Link& link) {
   if (!link.is_open) {
     link.path.proxy_address.reset();
   }
-  link.connect_time = runtime_.get_time() + link.backoff.take_delay();
+  Duration delay = link.backoff.take_delay();
+  if (is_client() && delay > Duration::zero()) {  // One failure affects all clients at once.
+    delay = delay / 2 + Duration(runtime_.generate_random() % delay.count());
+  }
+  link.connect_time = runtime_.get_time() + delay;
   connect_time_ = std::min(connect_time_, link.connect_time);
   if (std::exchange(link.is_open, false)) {
     listener_.handle_link_event(link.node, LinkEvent::kClosed);
   }
+}
+
+// This is no failure, so the next call goes to the same node, without probes of the others.
+void LinkTable::close_idle_link(Link& link) {
+  link.idle_scan_count = std::max(link.idle_scan_count, link_tuning::kMaxReconnectScans + 1);
+  close_link(link);
+  link.backoff.reset_delay();
+}
+
+void LinkTable::check_idle_timeout(Link& link, Time now) {
+  if (std::exchange(link.was_used, false)) {
+    link.use_time = now;
+  }
+  if (!idle_timeout_ || !link.is_open || link.is_awaiting_frame ||
+      runtime_.is_local_address(link.path.node_address)) {
+    return;
+  }
+  const Time end_time = link.use_time + *idle_timeout_ * (1 << link.idle_close_count);
+  if (now < end_time) {
+    idle_scan_time_ = std::min(idle_scan_time_, end_time);
+    return;
+  }
+  mark_rare_branch("link.close_idle");
+  link.idle_close_count = std::min(link.idle_close_count + 1, kMaxIdleTimeoutDoublings);
+  close_idle_link(link);
 }
 
 void LinkTable::report_refusal(Link& link) {
@@ -247,6 +278,7 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
     }
     link.outage_scan_count = 0;
   }
+  link.was_used |= frame.type != FrameType::kFlowStatus && frame.type != FrameType::kHello;
   if (whole_frame) {
     listener_.handle_link_frame(link.node, *whole_frame);
   }
@@ -284,7 +316,11 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
     return;
   }
   const bool is_direct = !link.path.proxy_address;
-  close_link(link);
+  if (is_client() && link.is_open && !link.is_awaiting_frame) {
+    close_idle_link(link);
+  } else {
+    close_link(link);
+  }
   if (reason == CloseReason::kRefused && is_direct) {
     report_refusal(link);
   } else if (reason == CloseReason::kUnauthenticated && is_direct) {
@@ -333,8 +369,7 @@ bool LinkTable::check_silence(Link& link) {
 void LinkTable::start_control_connection(Link& link) {
   if (control_role_ && link.is_open && !link.is_inbound &&
       runtime_.get_time() >= link.control_time &&
-      (own_hello_.role != Hello::Role::kClient ||
-       !runtime_.is_local_address(link.path.node_address))) {
+      (!is_client() || !runtime_.is_local_address(link.path.node_address))) {
     link.control_id = start_connection(link, /*is_control=*/true);
     flow_.add_connection(link.control_id, get_flow_options(link, /*is_control=*/true));
   }
@@ -431,6 +466,14 @@ std::vector<Address> LinkTable::select_proxies(const Link& link) const {
   return addresses;
 }
 
+// Each probe through a proxy costs the node a handshake. A node whose kernel has accepted the
+// attempt is most likely busy or paused, so a client doubles the interval of its rounds.
+bool LinkTable::should_probe_proxies(const Link& link) const {
+  const auto round_number =
+      static_cast<unsigned>(link.outage_scan_count / link_tuning::kMaxSilentScans + 1);
+  return !is_client() || !is_awaiting_accept(link) || std::has_single_bit(round_number);
+}
+
 void LinkTable::probe_paths(Link& link) {
   const Address& address = link.path.node_address;
   if (link.idle_scan_count > link_tuning::kMaxReconnectScans || link.is_gone || address.port == 0) {
@@ -453,7 +496,7 @@ void LinkTable::probe_paths(Link& link) {
     link.direct_probe_time = now + link_tuning::kDirectProbeInterval;
     prober_.start_probe(link.node, {address}, deadline, is_padded);
   }
-  if (phase == link_tuning::kOutageScans) {
+  if (phase == link_tuning::kOutageScans && should_probe_proxies(link)) {
     for (const Address& proxy_address : select_proxies(link)) {
       prober_.start_probe(link.node, {address, proxy_address}, deadline, is_padded);
     }
@@ -489,11 +532,13 @@ void LinkTable::scan_links() {
   std::vector<Link*> idle_links;
   // One link is pinged in each scan. Otherwise a node without load would not notice a full link.
   ++scan_count_;
+  idle_scan_time_ = kNever;
   for (std::size_t index = 0; auto& [node, link] : links_) {
     if ((index++ == scan_count_ % links_.size() || flow_.is_congested()) &&
         link.idle_scan_count <= link_tuning::kMaxReconnectScans) {
       flow_.send_ping(link.connection_id);
     }
+    check_idle_timeout(link, runtime_.get_time());
     const bool is_connected = link.connection_id != kNoConnection;
     if (++link.idle_scan_count > link_tuning::kMaxIdleScans) {
       idle_links.push_back(&link);
@@ -517,7 +562,7 @@ void LinkTable::scan_links() {
 }
 
 Time LinkTable::poll(Time now) {
-  if (now >= scan_time_) {
+  if (now >= get_scan_time()) {
     scan_time_ = kNever;
     scan_links();
   }
@@ -526,7 +571,7 @@ Time LinkTable::poll(Time now) {
     // handshakes. Connecting meanwhile would double the handshakes
     // (journal/design/restart-handshakes.md).
     if (const Time deadline = runtime_.get_backlog_deadline(); now < deadline) {
-      return std::min(scan_time_, deadline);
+      return std::min(get_scan_time(), deadline);
     }
     connect_time_ = kNever;
     for (auto& [node, link] : links_) {
@@ -541,7 +586,7 @@ Time LinkTable::poll(Time now) {
       }
     }
   }
-  return std::min(scan_time_, connect_time_);
+  return std::min(get_scan_time(), connect_time_);
 }
 
 }  // namespace ramvol

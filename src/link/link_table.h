@@ -4,6 +4,9 @@
 // other nodes, and uses the first that works until the direct path works again.
 //
 // From its first scan on, a link also has a control connection, which carries no payload.
+//
+// A node can have thousands of clients. So a client's link that closes while it awaits no frame
+// stays closed until acquire_connection(), which an owner with open requests calls after kClosed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,6 +51,10 @@ class LinkTable final : public ConnectionHandler {
         own_hello_(own_hello),
         control_role_(control_role) {}
   ~LinkTable() override;
+
+  // Closes each link to another machine that has been unused for `timeout`. A link's timeout
+  // doubles each time, which limits the handshakes of an owner that sends at longer intervals.
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
 
   // Returns the connection to send on, and from then on expects the node to send something. While
   // the link is not open, connects and returns kNoConnection; kOpened follows on success. A member
@@ -119,6 +126,9 @@ class LinkTable final : public ConnectionHandler {
     bool is_refused = false;
     bool is_gone = false;
     bool is_awaiting_frame = false;
+    bool was_used = false;  // Since the last scan, it was acquired or has delivered a frame.
+    Time use_time{};        // Of the last scan that has found was_used.
+    int idle_close_count = 0;
     bool is_output_moving = false;  // At the last scan, TCP was sending a payload that is late.
     // Timeouts count scans, not time, so that a stall of this process closes nothing.
     int silent_scan_count = 0;
@@ -137,6 +147,7 @@ class LinkTable final : public ConnectionHandler {
   Link& find_or_add_link(Incarnation node);
   void erase_unused_link(Link& link);
 
+  [[nodiscard]] bool is_client() const { return own_hello_.role == Hello::Role::kClient; }
   static bool should_connect(const Link& link);
   [[nodiscard]] bool is_late(const Link& link) const;
   [[nodiscard]] FlowOptions get_flow_options(const Link& link, bool is_control) const;
@@ -145,15 +156,22 @@ class LinkTable final : public ConnectionHandler {
   void connect_link(Link& link);
   void open_link(Link& link);
   void close_link(Link& link);
+  void close_idle_link(Link& link);
+  void check_idle_timeout(Link& link, Time now);
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
   [[nodiscard]] bool is_awaiting_accept(const Link& link) const;
   bool check_silence(Link& link);
   void start_control_connection(Link& link);
   void scan_control_connection(Link& link);
+  // Timeouts count scans, so an idle timeout adds no scan between the periodic ones.
+  [[nodiscard]] Time get_scan_time() const {
+    return scan_time_ != kNever ? scan_time_ : idle_scan_time_;
+  }
   void scan_links();
   [[nodiscard]] bool has_other_path(const Link& link, const Address& proxy_address) const;
   [[nodiscard]] std::vector<Address> select_proxies(const Link& link) const;
+  [[nodiscard]] bool should_probe_proxies(const Link& link) const;
   void probe_paths(Link& link);
   void change_path(Incarnation node, const Path& path);
 
@@ -174,6 +192,8 @@ class LinkTable final : public ConnectionHandler {
   Time loss_forward_time_ = Time::min();
   Time scan_time_ = kNever;
   Time connect_time_ = kNever;
+  std::optional<Duration> idle_timeout_;
+  Time idle_scan_time_ = kNever;  // When the next idle timeout ends.
 };
 
 }  // namespace ramvol

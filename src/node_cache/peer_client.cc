@@ -65,6 +65,8 @@ void PeerClient::handle_link_event(Incarnation node, LinkEvent event) {
     }
   } else if (event != LinkEvent::kClosed) {
     bypass_peer(peer);
+  } else if (!peer.requests.empty()) {
+    links_.acquire_connection(peer.member);
   }
 }
 

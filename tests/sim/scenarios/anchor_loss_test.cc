@@ -183,6 +183,16 @@ TEST_F(RootAndVolumeLoss, AVolumeThatHasMovedOutOfReachIsNotLost) {
     cluster.find_node(member)->replace_anchor();
     cluster.advance_time(10s);
   }
+  // Placement is random, and three root voters must remain without a replica.
+  const auto is_root_voter = [this](const Member& member) {
+    return cluster.find_node(member)->get_status(get_root_volume_id(1)).has_value();
+  };
+  for (Configuration configuration = cluster.get_configuration(volume_id);
+       std::ranges::all_of(configuration.get_members(), is_root_voter);
+       configuration = cluster.get_configuration(volume_id)) {
+    cluster.find_node(configuration.members[0])->replace_anchor();
+    cluster.advance_time(10s);
+  }
   replace_root_majority();
   ASSERT_EQ(cluster.count_lost_members(volume_id), 0);
 
