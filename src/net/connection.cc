@@ -56,8 +56,9 @@ bool Connection::watch_socket(Epoll& epoll) {
   if (Epoll* previous_epoll = std::exchange(epoll_, &epoll)) {
     previous_epoll->remove_descriptor(socket_.get());
   }
-  const Result<void> result = epoll.add_descriptor(
-      socket_.get(), get_event_key(), is_blocked_ && !rings_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  const std::uint32_t events = (is_blocked_ && !rings_ ? EPOLLIN | EPOLLOUT : EPOLLIN) |
+                               (protocol_.has_started_handshake() ? 0U : EPOLLRDHUP);
+  const Result<void> result = epoll.add_descriptor(socket_.get(), get_event_key(), events);
   if (!result) {
     fail_with_error(result.error());
   }
@@ -89,6 +90,12 @@ void Connection::handle_ring_events(std::uint32_t events) {
 void Connection::handle_events(std::uint32_t events) {
   if (rings_) {
     handle_ring_events(events);
+    return;
+  }
+  // The initiator has given up. If a backlog of such handshakes were answered, the later ones
+  // would time out behind it too.
+  if ((events & EPOLLRDHUP) != 0 && !protocol_.has_started_handshake()) {
+    close_socket(CloseReason::kBroken);
     return;
   }
   if ((events & ~EPOLLOUT) != 0) {

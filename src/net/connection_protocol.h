@@ -25,6 +25,10 @@ class ConnectionProtocol {
   // The initiator's principal, once the peer is authenticated.
   [[nodiscard]] const std::optional<Principal>& get_principal() const { return principal_; }
   void replace_principal(const Principal& principal) { principal_ = principal; }
+  // False only for an acceptor that has had no input yet.
+  [[nodiscard]] bool has_started_handshake() const {
+    return !accept_policy_ || handshake_bytes_ > 0;
+  }
   // True if frames now pass unchanged, so that the socket can use the caller's memory directly.
   [[nodiscard]] bool is_transparent() const {
     return principal_ && !tls_records_ && !expected_proof_;

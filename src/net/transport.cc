@@ -110,6 +110,18 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
   TransportKind kind =
       options_.uses_shared_memory ? TransportKind::kSharedMemory : TransportKind::kUnix;
   const bool is_peer_local = is_local_address(address);
+  const auto add_outbound_connection = [&]() -> Connection& {
+    const Credential& credential = context_.credential.get_credential();
+    Connection& connection = add_connection(
+        format_address(address), make_hello(credential.principal, kind, address), credential);
+    connection.set_handler(&handler);
+    return connection;
+  };
+  if (find_credential_error() != nullptr) {  // It is permanent, so a node would only repeat it.
+    Connection& connection = add_outbound_connection();
+    connection.close_socket(CloseReason::kUnauthenticated);
+    return connection.get_id();
+  }
   if (options_.prefers_unix_socket && is_peer_local) {
     socket = connect_socket(to_unix_socket_address(address), is_peer_local);
   }
@@ -117,10 +129,7 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
     kind = requires_tls(is_peer_local) ? TransportKind::kTls : TransportKind::kTcp;
     socket = connect_socket(to_tcp_socket_address(address), is_peer_local);
   }
-  const Credential& credential = context_.credential.get_credential();
-  Connection& connection = add_connection(
-      format_address(address), make_hello(credential.principal, kind, address), credential);
-  connection.set_handler(&handler);
+  Connection& connection = add_outbound_connection();
   if (!connection.start_outbound()) {
     return connection.get_id();
   }

@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "auth/credential_frames.h"
 #include "net/admission.h"
+#include "net/connection_protocol.h"
 #include "net/socket.h"
 #include "unit/net/loop_fixture.h"
 
@@ -65,6 +67,45 @@ TEST_F(AdmissionTest, ClosesSilentPeerAfterHandshakeTimeout) {
   const FileDescriptor socket = connect_silently(server.start_listening());
   EXPECT_TRUE(run_until({&server}, [&] { return is_closed_by_peer(socket); }));
   EXPECT_THAT(server.warnings, HasSubstr("handshake_timeout=0.3s"));
+}
+
+TEST_F(AdmissionTest, AnswersNoHandshakeThatItsInitiatorHasAbandoned) {
+  // The socket is only half closed, so that an answer would still arrive.
+  BufferPool pool;
+  Endpoint server({.credential = credential_});
+  const Address address = server.start_listening();
+  ConnectionProtocol initiator(
+      pool, make_hello(credential_.principal, TransportKind::kTls, address), credential_);
+  const FileDescriptor socket = connect_silently(address);
+  const Bytes hello = initiator.get_output().get_front();
+  ASSERT_EQ(send(socket.get(), hello.data(), hello.size(), 0), std::ssize(hello));
+  ASSERT_EQ(shutdown(socket.get(), SHUT_WR), 0);
+
+  char byte = 0;
+  ssize_t byte_count = 0;
+  ASSERT_TRUE(run_until({&server}, [&] {
+    byte_count = recv(socket.get(), &byte, 1, 0);
+    return byte_count >= 0 || errno != EAGAIN;
+  }));
+
+  EXPECT_LE(byte_count, 0);
+}
+
+TEST_F(AdmissionTest, RevokedClientOpensNoFurtherConnection) {
+  Endpoint server({.credential = credential_});
+  const Address address = server.start_listening();
+  client_.connect(address);
+  ASSERT_TRUE(run_until({&client_, &server}, [&] { return !server.accepted.empty(); }));
+  send_denial(*server.loop, server.accepted.begin()->first, {DenialCause::kRevoked}, "revoked");
+  ASSERT_TRUE(run_until({&client_, &server}, [&] { return !client_.closed.empty(); }));
+
+  const ConnectionId connection_id = client_.connect(address);
+  ASSERT_TRUE(run_until({&client_, &server}, [&] {
+    return client_.closed.contains(connection_id) || server.accepted.size() > 1;
+  }));
+
+  EXPECT_EQ(server.accepted.size(), 1);
+  EXPECT_EQ(client_.closed[connection_id], CloseReason::kUnauthenticated);
 }
 
 TEST_F(AdmissionTest, StallOfServerDoesNotCountAsHandshakeTimeout) {
