@@ -130,9 +130,12 @@ struct ControlTuning {
   static constexpr Duration kGatewaySilenceTimeout = 700ms;
   // For which that search then has the short backoff of a client.
   static constexpr Duration kExpeditedSearchDuration = 1s;
-  // A client leaves the search to a gateway that keeps answering, for at most this long. Otherwise
-  // every job of a burst would connect to every root voter during a failover.
+  // A client tries other nodes once an available gateway has waited for this long without a search.
   static constexpr Duration kMaxGatewaySearchWait = 4s;
+  // Between the other gateways that a client then tries, while its own still answers.
+  static constexpr Duration kMinAlternativeBackoff = 250ms;
+  static constexpr Duration kMaxAlternativeBackoff = 2s;
+  static constexpr std::size_t kPeerSampleVolumeCount = 4;  // For GatewaySearch.peer_addresses.
   // For which a node takes the leader as busy. It covers the time until the next heartbeat's
   // answer.
   static constexpr Duration kLeaderStatusLifetime = 1500ms;

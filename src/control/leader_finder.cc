@@ -18,6 +18,8 @@ LeaderFinder::LeaderFinder(Runtime& runtime, RpcChannel& channel, Options option
       options_(std::move(options)),
       timers_(runtime),
       backoff_(ControlTuning::kMinSearchBackoff, ControlTuning::kMaxNodeBackoff),
+      alternative_backoff_(ControlTuning::kMinAlternativeBackoff,
+                           ControlTuning::kMaxAlternativeBackoff),
       address_cursor_(runtime.generate_random() % kMaxNodeCount) {}
 
 void LeaderFinder::add_address(const Address& address) {
@@ -76,9 +78,12 @@ void LeaderFinder::start_search() {
   if (!std::exchange(is_searching_, true)) {
     first_round_ = round_ + 1;
     release_check_ = {};
-    gateway_wait_end_time_ = {};
-    start_time_ = runtime_.get_time();
+    gateway_wait_end_time_ = alternative_time_ = {};
+    gateway_search_.reset();
+    start_time_ = gateway_search_time_ = runtime_.get_time();
     backoff_.reset_delay();
+    alternative_backoff_.reset_delay();
+    alternative_backoff_.take_delay();  // The first delay is zero.
     start_round();
   }
 }
@@ -111,6 +116,7 @@ void LeaderFinder::start_round() {
   round_queue_.clear();
   if (is_awaiting_gateway()) {
     round_queue_.push_back(*gateway_address_);
+    enqueue_alternative_gateway();
     return probe_next_candidate();
   }
   const Time now = runtime_.get_time();
@@ -137,6 +143,42 @@ bool LeaderFinder::has_answering_member() const {
     return candidate != nullptr && !candidate->failure &&
            candidate->incarnation == member.incarnation;
   });
+}
+
+bool LeaderFinder::is_root_member(const Address& address) const {
+  const Configuration configuration = decode_configuration(view_.configuration());
+  return std::ranges::count(configuration.get_members(), address, &Member::address) > 0;
+}
+
+// Takes the nodes in turn: the gateway's peers, then other nodes, and the root's members last.
+void LeaderFinder::enqueue_alternative_gateway() {
+  const Time now = runtime_.get_time();
+  if (!gateway_search_ || now < alternative_time_ ||
+      (!is_gateway_disconnected_ &&
+       now - gateway_search_time_ < ControlTuning::kMaxGatewaySearchWait)) {
+    return;
+  }
+  std::vector<Address> addresses;
+  for (const std::string& bytes : gateway_search_->peer_addresses()) {
+    addresses.push_back(decode_record<Address>(bytes));
+    std::swap(addresses.back(), addresses[runtime_.generate_random() % addresses.size()]);
+  }
+  for (std::size_t offset = 0; offset < addresses_.size(); ++offset) {
+    addresses.push_back(addresses_[(address_cursor_ + offset) % addresses_.size()]);
+  }
+  std::erase_if(addresses, [this](const Address& address) {
+    return address == gateway_address_ || candidates_[address].is_probing;
+  });
+  const auto best = std::ranges::min_element(addresses, {}, [this](const Address& address) {
+    const std::uint64_t round = candidates_[address].probed_round;
+    return std::pair(round >= first_round_ ? round : 0, is_root_member(address));
+  });
+  if (best != addresses.end()) {
+    mark_rare_branch("root.try_other_gateway");
+    const Duration delay = alternative_backoff_.take_delay();
+    alternative_time_ = now + delay + generate_random_delay(runtime_, delay / 2);
+    round_queue_.push_back(*best);
+  }
 }
 
 // Any gateway serves a client, and the root's members have the least time for its handshake.
@@ -177,16 +219,22 @@ void LeaderFinder::probe_next_candidate() {
         [this, address](const RpcResult& result) { handle_probe_result(address, result); },
         /*awaits_handshake=*/true);
     if (!has_answered && !is_silent_gateway) {
-      timers_.reschedule(timer_, ControlTuning::kConnectHedgeDelay, [this, address] {
-        timers_.reschedule(
-            timer_, channel_.is_established({address}) ? ControlTuning::kAnswerHedgeDelay : 0s,
-            [this] { probe_next_candidate(); });
-      });
-      return;
+      return schedule_hedge(address, ControlTuning::kAnswerHedgeDelay);
     }
   }
   is_backing_off_ = true;
   timers_.reschedule(timer_, take_round_delay(), [this] { start_round(); });
+}
+
+// The wait has steps, so that a stall of this process does not count as the candidate's silence.
+void LeaderFinder::schedule_hedge(const Address& address, Duration answer_wait) {
+  timers_.reschedule(timer_, ControlTuning::kConnectHedgeDelay, [=, this] {
+    if (answer_wait > 0s && channel_.is_established({address})) {
+      schedule_hedge(address, answer_wait - ControlTuning::kConnectHedgeDelay);
+    } else {
+      probe_next_candidate();
+    }
+  });
 }
 
 Duration LeaderFinder::take_round_delay() {
@@ -214,6 +262,9 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
   if (address == gateway_address_) {
     gateway_wait_end_time_ = {};
   }
+  if (candidate.failure == RpcFailure::kRefused) {  // That attempt has cost no daemon anything.
+    alternative_time_ = {};
+  }
   if (result && result->has_probe() &&
       (result->probe().gateway_state() != control::GATEWAY_UNSUPPORTED ||
        !is_unlisted_local_node(address))) {
@@ -229,15 +280,15 @@ void LeaderFinder::handle_probe_result(const Address& address, const RpcResult& 
     if (accept_leader({address}, *result)) {
       return;
     }
-    if (await_gateway(address, probe)) {
-      return;
-    }
     // Another connection would cost an overloaded leader another handshake, and wait behind this.
     const Path leader_path{decode_record<Address>(view_.leader_address())};
     if (probe.is_leader_overloaded()) {
       overload_time_ = runtime_.get_time();
       other_node_time_ = overload_time_ + ControlTuning::kOtherNodeInterval;
       channel_.extend_timeouts(leader_path);
+    }
+    if (await_gateway(address, probe)) {
+      return;
     }
     if (!probe.is_leader_overloaded() || channel_.is_connecting(leader_path)) {
       probe_through_node(address, probe);
@@ -272,15 +323,23 @@ bool LeaderFinder::is_current_view(const control::ClusterView& view) const {
 }
 
 bool LeaderFinder::await_gateway(const Address& address, const control::ProbeResponse& probe) {
-  if (is_awaiting_gateway()) {
-    return true;
-  }
-  if (!is_searching_ || !uses_gateways() || probe.gateway_state() != control::GATEWAY_AVAILABLE ||
-      !is_current_view(probe.view()) ||
-      get_search_duration() >= ControlTuning::kMaxGatewaySearchWait) {
-    return false;
+  const bool is_available = probe.gateway_state() == control::GATEWAY_AVAILABLE;
+  // With an outdated view, the gateway could take the root for lost.
+  const bool reports_search =
+      probe.has_gateway_search() && probe.view().configuration() == view_.configuration();
+  const bool is_usable =
+      is_searching_ && uses_gateways() && is_current_view(probe.view()) &&
+      (reports_search ||
+       (is_available && get_search_duration() < ControlTuning::kMaxGatewaySearchWait));
+  if (!is_usable || (is_awaiting_gateway() && !(is_gateway_disconnected_ && is_available))) {
+    return is_awaiting_gateway();
   }
   gateway_address_ = address;
+  gateway_search_ = reports_search ? std::optional(probe.gateway_search()) : std::nullopt;
+  is_gateway_disconnected_ = !is_available;
+  if (probe.gateway_search().is_running()) {
+    gateway_search_time_ = runtime_.get_time();
+  }
   // The gateway delays its next answer for at most max_probe_delay, which is half of this.
   gateway_wait_end_time_ = runtime_.get_time() + 1s;
   is_backing_off_ = true;
@@ -382,10 +441,13 @@ Error LeaderFinder::describe_failure() const {
     return {ErrorCode::kInvalidArgument, "the client configuration has no seed address"};
   }
   if (!is_searching_) {
-    return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
+    return describe_root_state();
   }
   if (!release_check_) {
     return release_check_.error();
+  }
+  if (is_awaiting_gateway() && gateway_search_) {
+    return decode_error(gateway_search_->failure());
   }
   if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
     return {ErrorCode::kPermissionDenied,
@@ -405,6 +467,12 @@ Error LeaderFinder::describe_failure() const {
                         counts.answered_count)};
   }
   return describe_missing_leader();
+}
+
+Error LeaderFinder::describe_root_state() const {
+  return is_searching_
+             ? describe_missing_leader()
+             : Error{ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
 }
 
 Error LeaderFinder::describe_missing_leader() const {

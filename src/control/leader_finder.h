@@ -4,7 +4,8 @@
 // answer, the leader is also probed through that node.
 //
 // For a client, a gateway is as good as the leader. It starts with the node on its own machine, and
-// waits for a gateway that is itself searching (docs/design/gateway.md). Not thread-safe.
+// leaves the search to a gateway that answers. If that one cannot reach the root, the client tries
+// one other gateway at a time (docs/design/gateway.md). Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -66,6 +67,10 @@ class LeaderFinder {
 
   // Says why the current search has not found a leader.
   [[nodiscard]] Error describe_failure() const;
+  // The same for the clients of a gateway: only kNoQuorum or kLost, with the state of each voter.
+  [[nodiscard]] Error describe_root_state() const;
+
+  [[nodiscard]] bool is_root_member(const Address& address) const;
 
  private:
   struct Candidate {
@@ -92,7 +97,9 @@ class LeaderFinder {
   [[nodiscard]] bool uses_gateways() const;
   [[nodiscard]] bool is_awaiting_gateway() const;
   [[nodiscard]] bool is_unlisted_local_node(const Address& address) const;
+  void enqueue_alternative_gateway();
   void probe_next_candidate();
+  void schedule_hedge(const Address& address, Duration answer_wait);
   void handle_probe_result(const Address& address, const RpcResult& result);
   void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);
   // Returns whether `response` is from the current leader or its gateway, and has ended the search.
@@ -120,6 +127,12 @@ class LeaderFinder {
   std::vector<Address> local_seed_addresses_;  // Empty if local_address_ was among the addresses.
   std::optional<Address> gateway_address_;     // That has answered last.
   Time gateway_wait_end_time_{};               // Until then, a round probes only that gateway.
+  // These are from that gateway's latest answer in the current search.
+  std::optional<control::GatewaySearch> gateway_search_;
+  bool is_gateway_disconnected_ = false;
+  Time gateway_search_time_{};  // When it last had a running search, or the start of this one.
+  Backoff alternative_backoff_;
+  Time alternative_time_{};  // The earliest probe of another gateway.
   Time expedited_end_time_{};
   std::size_t address_cursor_;
   std::deque<Address> round_queue_;

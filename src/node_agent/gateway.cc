@@ -34,9 +34,11 @@ TenantId get_caller_tenant_id(const Claims& claims, const control::Request& requ
 
 }  // namespace
 
-Gateway::Gateway(Runtime& runtime, RootSession& session, LocalState& local_state,
-                 const NodeAgentOptions& options, ProbeHandler probe_handler)
+Gateway::Gateway(Runtime& runtime, const ReplicaHost& host, RootSession& session,
+                 LocalState& local_state, const NodeAgentOptions& options,
+                 ProbeHandler probe_handler)
     : runtime_(runtime),
+      host_(host),
       session_(session),
       local_state_(local_state),
       options_(options),
@@ -75,10 +77,10 @@ void Gateway::hold_probe(const RequestOrigin& origin, const control::ProbeReques
   // The client's previous probe was held for at least this long.
   const bool is_recent = now - leader_clock_time_ < ControlTuning::kMaxFirstProbeDelay;
   if (leader_clock_ && (session_.is_leader_busy() || (probe.awaits_leader() && is_recent))) {
-    return probe_handler_(origin, leader_clock_);
+    return answer_with_leader_clock(origin);
   }
   if (held_probes_.size() >= options_.tuning.max_delayed_probe_count) {
-    return probe_handler_(origin, std::nullopt);
+    return answer_with_search(origin);
   }
   const Duration first_delay =
       get_state() == control::GATEWAY_AVAILABLE ? ControlTuning::kMaxFirstProbeDelay : 0s;
@@ -93,12 +95,51 @@ void Gateway::answer_expired_probes() {
   const Time now = runtime_.get_time();
   while (!held_probes_.empty() && held_probes_.begin()->first <= now) {
     next_probe_deadline_ = now + ControlTuning::kProgressInterval;
-    probe_handler_(held_probes_.extract(held_probes_.begin()).mapped(), std::nullopt);
+    answer_with_search(held_probes_.extract(held_probes_.begin()).mapped());
   }
   if (!held_probes_.empty()) {
     timers_.reschedule(probe_timer_, held_probes_.begin()->first - now,
                        [this] { answer_expired_probes(); });
   }
+}
+
+void Gateway::answer_with_leader_clock(const RequestOrigin& origin) {
+  control::Response response;
+  if (leader_clock_) {
+    *response.mutable_leader_clock() = *leader_clock_;
+  }
+  probe_handler_(origin, std::move(response));
+}
+
+void Gateway::answer_with_search(const RequestOrigin& origin) {
+  if (const Time now = runtime_.get_time(); now >= peer_selection_time_) {
+    peer_selection_time_ = now + ControlTuning::kOtherNodeInterval;
+    select_peer_addresses();
+  }
+  control::Response response;
+  control::GatewaySearch& search = *response.mutable_probe()->mutable_gateway_search();
+  search.set_is_running(session_.get_finder().is_searching());
+  *search.mutable_failure() = encode_error(session_.get_finder().describe_root_state()).error();
+  for (const Address& address : peer_addresses_) {
+    search.add_peer_addresses(encode_record(address));
+  }
+  probe_handler_(origin, std::move(response));
+}
+
+// All nodes have the same sample in their views, so the clients of a whole fleet would share it.
+void Gateway::select_peer_addresses() {
+  const std::vector<VolumeId> volume_ids = host_.list_volumes();
+  peer_addresses_.clear();
+  for (std::size_t count = 0; !volume_ids.empty() && count < ControlTuning::kPeerSampleVolumeCount;
+       ++count) {
+    if (const auto status =
+            host_.get_status(volume_ids[runtime_.generate_random() % volume_ids.size()])) {
+      for (const Member& member : status->configuration.get_members()) {
+        peer_addresses_.insert(member.address);
+      }
+    }
+  }
+  peer_addresses_.erase(options_.node.address);
 }
 
 void Gateway::send_leader_probe() {
@@ -191,7 +232,7 @@ void Gateway::handle_leader_envelope(control::Envelope& envelope) {
     leader_clock_ = envelope.leader_status().clock();
     leader_clock_time_ = silence_start_time_ = runtime_.get_time();
     for (const auto& [deadline, origin] : std::exchange(held_probes_, {})) {
-      probe_handler_(origin, leader_clock_);
+      answer_with_leader_clock(origin);
     }
   }
   if (envelope.has_response()) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "control/fair_request_queue.h"
 #include "control/request_class.h"
@@ -16,11 +17,11 @@ namespace ramvol {
 
 class Gateway {
  public:
-  // Answers a held probe, with the leader's clock if the gateway is ready.
-  using ProbeHandler =
-      std::function<void(const RequestOrigin&, const std::optional<control::LeaderClock>&)>;
+  // Completes and sends the answer to a held probe. It has the leader's clock if the gateway is
+  // ready, and otherwise a GatewaySearch.
+  using ProbeHandler = std::function<void(const RequestOrigin&, control::Response)>;
 
-  Gateway(Runtime& runtime, RootSession& session, LocalState& local_state,
+  Gateway(Runtime& runtime, const ReplicaHost& host, RootSession& session, LocalState& local_state,
           const NodeAgentOptions& options, ProbeHandler probe_handler);
 
   [[nodiscard]] control::GatewayState get_state() const;
@@ -70,6 +71,9 @@ class Gateway {
   // Answers the waiting requests that have arrived before `end_time`.
   void return_waiting_requests(Time end_time, const control::Response& response);
   void answer_expired_probes();
+  void answer_with_leader_clock(const RequestOrigin& origin);
+  void answer_with_search(const RequestOrigin& origin);
+  void select_peer_addresses();
 
   [[nodiscard]] bool is_awaiting_leader() const {
     return !held_probes_.empty() || !forwarded_requests_.empty() ||
@@ -80,6 +84,7 @@ class Gateway {
   void check_silence();
 
   Runtime& runtime_;
+  const ReplicaHost& host_;
   RootSession& session_;
   LocalState& local_state_;
   const NodeAgentOptions& options_;
@@ -93,6 +98,8 @@ class Gateway {
   std::uint64_t leader_probe_id_ = 0;               // Of the gateway's own unanswered probe.
   TimerId probe_timer_;
   Time next_probe_deadline_{};  // By which the client of an expired probe repeats it.
+  std::set<Address> peer_addresses_;
+  Time peer_selection_time_{};  // Of the next select_peer_addresses().
 
   // The latest reading, until the leader is silent or refuses an attempt. It is never extrapolated,
   // so no error of this node's clock can move an attempt's deadline beyond that of its call.

@@ -35,7 +35,7 @@ NodeAgent::NodeAgent(Runtime& runtime, ReplicaHost& host, NodeAgentOptions optio
       options_(std::move(options)),
       local_state_(host, options_.node),
       session_(runtime, host, local_state_, options_),
-      gateway_(runtime, session_, local_state_, options_,
+      gateway_(runtime, host, session_, local_state_, options_,
                std::bind_front(&NodeAgent::answer_held_probe, this)) {
   runtime_.add_poller(*this);
 }
@@ -57,19 +57,14 @@ Time NodeAgent::answer_delayed_probes() {
     if (runtime_.get_time() < deadline && find_controller() == nullptr) {
       return deadline;
     }
-    answer_held_probe(origin, std::nullopt);
+    answer_held_probe(origin, {});
   }
   return kNever;
 }
 
-void NodeAgent::answer_held_probe(const RequestOrigin& origin,
-                                  const std::optional<control::LeaderClock>& leader_clock) {
+void NodeAgent::answer_held_probe(const RequestOrigin& origin, control::Response response) {
   if (const auto principal = principals_.find(origin.connection_id);
       principal != principals_.end()) {
-    control::Response response;
-    if (leader_clock) {
-      *response.mutable_leader_clock() = *leader_clock;
-    }
     answer_probe(origin, principal->second, {}, std::move(response));
   }
 }

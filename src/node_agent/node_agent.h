@@ -48,8 +48,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   Time answer_delayed_probes();
   void handle_probe(const RequestOrigin& origin, const Principal& principal,
                     const control::ProbeRequest& request);
-  void answer_held_probe(const RequestOrigin& origin,
-                         const std::optional<control::LeaderClock>& leader_clock);
+  void answer_held_probe(const RequestOrigin& origin, control::Response response);
   // `response` has the leader's clock if this node answers as a ready gateway.
   void answer_probe(const RequestOrigin& origin, const Principal& principal,
                     const control::ProbeRequest& request, control::Response response = {});

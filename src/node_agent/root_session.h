@@ -50,6 +50,7 @@ class RootSession final : private ConnectionHandler {
   // For the Gateway.
 
   [[nodiscard]] bool is_accepted() const { return is_accepted_; }
+  [[nodiscard]] const LeaderFinder& get_finder() const { return finder_; }
   [[nodiscard]] bool is_leader_busy() const { return runtime_.get_time() < busy_end_time_; }
   // Returns false if a search for the leader is finding no majority of the root's voters, or if
   // only the session is silent, as on a path that drops large packets.

@@ -17,7 +17,9 @@ class ViewRefresher {
 
  private:
   void schedule_probe(Duration delay);
+  Address select_other_node();
   void send_probe();
+  void handle_probe_result(const Path& path, bool is_local, const RpcResult& result);
 
   LeaderChannel& channel_;
   TimerQueue timers_;
@@ -25,6 +27,7 @@ class ViewRefresher {
   std::size_t address_cursor_;
   Backoff backoff_;
   bool has_local_probe_failed_ = false;  // Then the next probe goes to another node.
+  std::size_t failure_count_ = 0;        // Of other nodes, since one was last in the cluster.
 };
 
 }  // namespace ramvol

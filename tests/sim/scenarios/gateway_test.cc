@@ -145,6 +145,84 @@ TEST_F(Gateways, AreBypassedIfTheirPathDropsLargeAnswers) {
   network.heal_partitions();
 }
 
+// Five root voters and 19 other nodes, and a job whose gateway has peers.
+class WaitingJob : public testing::Test, protected GatewayScenario {
+ protected:
+  WaitingJob() : GatewayScenario({.node_count = 24}) {
+    EXPECT_OK(create_volume("neighbour", kMiB, gateway.get_name()));
+    filter_control_messages([this](const Host& source, const Host& destination, const auto&) {
+      if (&source == job.client && &destination != &gateway &&
+          std::ranges::count(contacted_hosts, &destination) == 0) {
+        contacted_hosts.push_back(&destination);
+      }
+      return FrameAction::kDeliver;
+    });
+  }
+
+  ~WaitingJob() override {
+    network.set_frame_filter({});
+    network.heal_partitions();
+    for (SimulatedNode* voter : voters) {
+      voter->resume_host();
+    }
+  }
+
+  std::vector<SimulatedNode*> voters = get_voters(get_root_id());
+  Caller job = add_local_client();
+  std::vector<const Host*> contacted_hosts;  // Without the gateway.
+};
+
+TEST_F(WaitingJob, StaysWithItsGatewayThroughALongElection) {
+  for (const SimulatedNode* first : voters) {
+    for (const SimulatedNode* second : voters) {
+      network.partition_hosts(*first, *second);
+    }
+  }
+  cluster.advance_time(2s);
+  const auto creation =
+      job.client->call_root(&RootClient::create_volume, CreateVolumeOptions{"volume", {kMiB}});
+  cluster.advance_time(5s);
+  network.heal_partitions();
+
+  EXPECT_OK(creation.wait_for_result());
+  EXPECT_THAT(contacted_hosts, testing::IsEmpty());
+}
+
+TEST_F(WaitingJob, TriesFewOtherGatewaysAndNoVoterIfTheRootHasNoMajority) {
+  for (SimulatedNode* voter : std::span(voters).first(3)) {
+    voter->pause_host();
+  }
+
+  const Result<VolumeRoute> route = create_as(job, {"volume", {kMiB}});
+
+  ASSERT_TRUE(is_error(route, ErrorCode::kNoQuorum));
+  EXPECT_THAT(route.error().message,
+              testing::HasSubstr(fmt::format("{} is silent", voters[0]->get_address())));
+  EXPECT_LE(contacted_hosts.size(), 7);
+  EXPECT_THAT(contacted_hosts, testing::Each(testing::Not(testing::AnyOfArray(voters))));
+}
+
+TEST_F(WaitingJob, TriesAPeerOfItsGatewayFirst) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.partition_hosts(gateway, node);
+  }
+
+  EXPECT_OK(job.call_root(&RootClient::list_volumes));
+
+  EXPECT_THAT(contacted_hosts, testing::ElementsAre(testing::AnyOfArray(
+                                   get_voters(VolumeId{get_volume("neighbour").volume_id()}))));
+}
+
+TEST_F(WaitingJob, LearnsFromItsGatewayThatTheRootIsLost) {
+  for (SimulatedNode* voter : std::span(voters).first(3)) {
+    voter->replace_anchor();
+  }
+
+  EXPECT_ERROR(job.call_root(&RootClient::list_volumes), ErrorCode::kLost);
+
+  EXPECT_THAT(contacted_hosts, testing::Each(testing::Not(testing::AnyOfArray(voters))));
+}
+
 TEST(LocalNode, OfAnotherClusterWithTheSameSecretIsNoGateway) {
   NewNodes fleet(6);
   ASSERT_OK(fleet.add_client(0, 3).call_root(&RootClient::init_cluster).wait_for_result());
