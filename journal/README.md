@@ -108,6 +108,7 @@ the code of its time; [docs](../docs) describe the current product.
 
 - [The anchor: a start handshake, and no standby daemon](design/anchor.md)
 - [Page tables: huge pages from another process, and teardown after the exit](design/huge-pages.md)
+- [Who connects and who retries](design/fleet-connections.md)
 - [The handshakes of a restarted daemon](design/restart-handshakes.md)
 - [Poisoned pages: replace the page, then restart](design/poisoned-pages.md)
 - [A segment above the memory limit](design/memory-limit.md)
@@ -176,6 +177,8 @@ the code of its time; [docs](../docs) describe the current product.
 
 One entry for each: how it was found, its cause, its fix and its test.
 
+- [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
+- [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
 - [An output with a generated name crashed the root, or outlived a read-only token](bugs/generated-names-from-clients.md)
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
@@ -188,6 +191,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)
 
+- [A mount with a revoked token kept reconnecting](bugs/revoked-client-reconnects.md)
+- [Dormant groups and session relays were enabled beside daemons of 0.4.0](bugs/ungated-protocols.md)
 - [A verification stalled the other volumes of its nodes](bugs/verification-stalled-other-volumes.md)
 - [A reader kept the cached zeros of a file that became incomplete](bugs/reader-kept-zeros-of-incomplete-file.md)
 - [An NBD export accepted any export name](bugs/nbd-accepted-any-export-name.md)

@@ -36,6 +36,8 @@ inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
 inline constexpr std::uint32_t kDormantGroupFeatureLevel = 4;
 // Sessions with the root leader whose envelopes are numbered, and may take a relay.
 inline constexpr std::uint32_t kSessionRelayFeatureLevel = 4;
+// A node renews sealed volumes for the readers of its machine.
+inline constexpr std::uint32_t kNodeRenewalFeatureLevel = 4;
 // Member::kRetained.
 inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
 // The node cache of sealed data, and the directory of the nodes.

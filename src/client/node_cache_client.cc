@@ -2,7 +2,6 @@
 
 #include "base/coverage.h"
 #include "client/channel.h"
-#include "wire/node_cache.h"
 
 namespace ramvol {
 namespace {
@@ -33,17 +32,33 @@ void NodeCacheClient::submit_read(const std::shared_ptr<Channel>& channel, Call 
     contact_time_ = answer_time_ = now;
   }
   const auto entry =
-      reads_.emplace_hint(reads_.end(), ++last_read_id_, OpenRead{channel, std::move(read), now});
+      reads_.emplace_hint(reads_.end(), ++last_call_id_, OpenRead{channel, std::move(read), now});
   if (is_open_) {
     send_read(entry->first, entry->second);
   } else if (connection_id_ == kNoConnection) {
-    const std::vector<Address>& addresses = dispatcher_.get_options().local_node_addresses;
-    connection_id_ =
-        dispatcher_.get_runtime().connect(addresses[address_index_ % addresses.size()], *this);
-    send_hello({});
+    start_connection();
   }
   schedule_check();
   dispatcher_.get_runtime().request_poll();
+}
+
+void NodeCacheClient::poll_renewal(const VolumeRoute& route, PollCallback callback) {
+  const auto entry =
+      polls_.emplace_hint(polls_.end(), ++last_call_id_,
+                          OpenPoll{route.volume_id, route.volume_key,
+                                   list_replica_nodes(route.configuration), std::move(callback)});
+  if (is_open_) {
+    send_poll(entry->first, entry->second);
+  } else if (connection_id_ == kNoConnection) {
+    start_connection();
+  }
+}
+
+void NodeCacheClient::start_connection() {
+  const std::vector<Address>& addresses = dispatcher_.get_options().local_node_addresses;
+  connection_id_ =
+      dispatcher_.get_runtime().connect(addresses[address_index_ % addresses.size()], *this);
+  send_hello({});
 }
 
 // The client knows only the node's address. The answer to a first Hello has the incarnation that a
@@ -65,6 +80,19 @@ void NodeCacheClient::handle_hello(Bytes body) {
   for (const auto& [read_id, read] : reads_) {
     send_read(read_id, read);
   }
+  for (const auto& [call_id, poll] : polls_) {
+    send_poll(call_id, poll);
+  }
+}
+
+void NodeCacheClient::send_poll(std::uint64_t call_id, const OpenPoll& poll) const {
+  const ClientRequest request{.tag = {.call_id = call_id},
+                              .volume_id = poll.volume_id,
+                              .type = RequestType::kPollNodeRenewal};
+  dispatcher_.get_runtime().send(connection_id_, FrameType::kClientRequest,
+                                 {get_record_bytes(request), get_record_bytes(poll.replica_nodes),
+                                  get_key_bytes(poll.volume_key)},
+                                 {});
 }
 
 void NodeCacheClient::send_read(std::uint64_t read_id, const OpenRead& read) const {
@@ -100,6 +128,9 @@ void NodeCacheClient::handle_frame(ConnectionId connection_id, const Frame& fram
 
 // Only a replica's refusal is final, so the node cache never decides the error of a read.
 void NodeCacheClient::handle_reply(const Reply& reply) {
+  if (const auto poll = polls_.extract(reply.response.tag.call_id)) {
+    return poll.mapped().callback(&reply);
+  }
   const auto entry = reads_.extract(reply.response.tag.call_id);
   if (!entry) {
     return;
@@ -146,6 +177,9 @@ void NodeCacheClient::close_connection(Duration bypass_duration) {
   address_index_ += bypass_duration > Duration::zero() ? 1 : 0;
   for (auto& [read_id, read] : std::exchange(reads_, {})) {
     redirect_read(std::move(read));
+  }
+  for (const auto& [call_id, poll] : std::exchange(polls_, {})) {
+    poll.callback(nullptr);
   }
 }
 

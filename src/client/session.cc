@@ -135,6 +135,7 @@ void Session::start_standby_renewal(Dispatcher& dispatcher) {
 
 void Session::stop_renewal() {
   dispatcher_.cancel_timer(timer_id_);
+  node_renewer_.reset();
   renewal_record_->record_end();
 }
 
@@ -152,12 +153,21 @@ void Session::handle_timer() {
   if (!check_attachment()) {
     return;
   }
+  if (may_renew_through_node()) {
+    node_renewer_ = std::make_shared<NodeRenewer>(dispatcher_, channel_, renewal_record_);
+    return node_renewer_->handle_timer();
+  }
   const Time now = dispatcher_.get_runtime().get_time();
   if (now >= renewal_time_) {
     renewal_time_ = now + grant_.get_renewal_interval();
     submit_renewal(now);
   }
   start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
+}
+
+bool Session::may_renew_through_node() const {
+  return !is_writer() && is_sealed_ && feature_level_ >= kNodeRenewalFeatureLevel &&
+         !readers_->is_polling() && !dispatcher_.get_options().local_node_addresses.empty();
 }
 
 void Session::submit_renewal(Time now) {
@@ -182,6 +192,8 @@ void Session::handle_renewal_reply(const Call& call, const Result<Reply>& reply)
   }
   if (checked_reply) {
     has_readers_ = checked_reply->response.has_flag(ClientResponse::kHasReaders);
+    is_sealed_ |= checked_reply->response.has_flag(ClientResponse::kIsSealed);
+    feature_level_ = checked_reply->response.feature_level;
     renewal_record_->record_renewal(call.submit_time, *channel_);
     update_deadline();
   } else if (is_writer() && checked_reply.error().code != ErrorCode::kNoQuorum) {

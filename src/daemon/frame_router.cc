@@ -156,10 +156,12 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
     return;
   }
   const std::optional<VolumeAccess> access = authorize_request(principal, *request, trailer);
-  if (access && request->type == RequestType::kCachedRead) {
-    return node_cache_.handle_client_read({connection_id, principal, *request,
-                                           find_presented_key(principal, *request, frame.body),
-                                           trailer});
+  const bool is_renewal_poll = request->type == RequestType::kPollNodeRenewal;
+  if (access && (is_renewal_poll || request->type == RequestType::kCachedRead)) {
+    const CachedReadRequest input{connection_id, principal, *request,
+                                  find_presented_key(principal, *request, frame.body), trailer};
+    return is_renewal_poll ? node_cache_.get_renewal_service().handle_poll(input)
+                           : node_cache_.handle_client_read(input);
   }
   Replica* replica = access ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
@@ -196,6 +198,28 @@ void FrameRouter::record_attach(const Requester& requester, const ReplicaStore& 
        .volume_id = volume_id});
 }
 
+// The sender names the replica only by its node. Its configuration_version is 0, so that it gets
+// the configuration for its readers.
+void FrameRouter::handle_forwarded_renewal(ConnectionId connection_id, Bytes body) {
+  const auto renewal = consume_record<ForwardedRenewal>(body);
+  if (!renewal) {
+    return;
+  }
+  const bool is_allowed = node_cache_.is_caller_authorized &&
+                          node_cache_.is_caller_authorized(
+                              {.volume_id = renewal->volume_id, .volume_key = renewal->volume_key},
+                              to_string_view(body));
+  if (Replica* replica = is_allowed ? replicas_.activate_replica(renewal->volume_id) : nullptr) {
+    return replica->handle_request(
+        {.connection_id = connection_id, .tag = renewal->tag, .has_read_only_token = true},
+        {.volume_id = renewal->volume_id, .type = RequestType::kRenewReader}, {}, {});
+  }
+  const ClientResponse response{.tag = renewal->tag,
+                                .verdict = is_allowed ? Verdict::kNoReplica : Verdict::kDenied};
+  context_.raft.runtime.send(connection_id, FrameType::kClientResponse,
+                             {get_record_bytes(response)}, {});
+}
+
 void FrameRouter::handle_replica_request(ConnectionId connection_id, const Frame& frame) {
   Bytes body = frame.body;
   if (frame.type == FrameType::kCopyRequest) {
@@ -204,6 +228,8 @@ void FrameRouter::handle_replica_request(ConnectionId connection_id, const Frame
     }
   } else if (frame.type == FrameType::kCacheRequest) {
     node_cache_.handle_peer_request(connection_id, body);
+  } else if (frame.type == FrameType::kForwardedRenewal) {
+    handle_forwarded_renewal(connection_id, body);
   } else if (frame.type == FrameType::kRepairRequest) {
     const auto request = consume_record<RepairMessage>(body);
     if (Replica* replica = request ? replicas_.find_replica(request->volume_id) : nullptr) {

@@ -49,6 +49,7 @@ class FrameRouter {
   void handle_client_request(ConnectionId connection_id, const Principal& principal,
                              const Frame& frame);
   void record_attach(const Requester& requester, const ReplicaStore& store);
+  void handle_forwarded_renewal(ConnectionId connection_id, Bytes body);
   void handle_replica_request(ConnectionId connection_id, const Frame& frame);
 
   Incarnation incarnation_;

@@ -12,6 +12,7 @@ Action get_action(RequestType type) {
     case RequestType::kRead:
     case RequestType::kCachedRead:
     case RequestType::kRenewReader:
+    case RequestType::kPollNodeRenewal:
     case RequestType::kWatch:
     case RequestType::kReportFiles:
     case RequestType::kPollSession:

@@ -60,7 +60,8 @@ Time NodeCache::poll(Time now) {
   }
   scheduler_.send_replies();
   const bool is_busy = scheduler_.has_open_requests() || peers_.has_open_requests();
-  return std::min(peers_.poll_links(now), is_busy ? tick_time_ : kNever);
+  return std::min(
+      {peers_.poll_links(now), renewals_.poll_links(now), is_busy ? tick_time_ : kNever});
 }
 
 void NodeCache::handle_tick(Time now) {
@@ -71,6 +72,7 @@ void NodeCache::handle_tick(Time now) {
   if (now >= cleanup_time_) {
     cleanup_time_ = now + 1s;
     permits_.erase_expired_permits();
+    renewals_.erase_idle_renewals();
     fetcher_.erase_idle_volumes();
     read_ahead_.erase_idle_volumes();
     replicas_.erase_full_budgets();

@@ -5,6 +5,7 @@
 
 #include "node_cache/client_service.h"
 #include "node_cache/peer_service.h"
+#include "node_cache/renewal_service.h"
 
 namespace ramvol {
 
@@ -19,6 +20,7 @@ class NodeCache {
       is_caller_authorized;
 
   NodeDirectory& get_directory() { return directory_; }
+  RenewalService& get_renewal_service() { return renewals_; }
 
   void handle_client_read(const CachedReadRequest& input);
   // For a kCacheRequest on a connection that has proved the cluster secret.
@@ -51,6 +53,7 @@ class NodeCache {
   NodeCacheContext context_{runtime_, flow_, counters_, directory_, store_, fetcher_, scheduler_};
   ClientService client_service_{context_, permits_, read_ahead_};
   PeerService peer_service_{context_, replicas_};
+  RenewalService renewals_{runtime_, flow_, directory_};
   Time tick_time_{};
   Time cleanup_time_{};
 };

@@ -39,9 +39,9 @@ class NodeDirectory {
                                                 NodePredicate is_excluded) const;
 
   [[nodiscard]] Incarnation get_own_node() const { return own_node_; }
+  [[nodiscard]] const NodeEntry* find_entry(Incarnation node) const;
 
  private:
-  [[nodiscard]] const NodeEntry* find_entry(Incarnation node) const;
   void run_waiting_tasks();
 
   Runtime& runtime_;

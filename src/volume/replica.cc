@@ -111,7 +111,8 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kPollSession:
     case RequestType::kListHolds:
       return readers_.handle_request(requester, request, trailer);
-    case RequestType::kCachedRead:  // Only a node cache serves it.
+    case RequestType::kCachedRead:  // Only a node cache serves these two.
+    case RequestType::kPollNodeRenewal:
       break;
     case RequestType::kPollLease:
       return leases_.handle_poll(requester, trailer);

@@ -50,6 +50,9 @@ enum class RequestType : std::uint8_t {
   // precede the Extents. After any verdict but kOk, the client asks a replica. A response whose
   // call_id is 0 is a progress notice. Needs kNodeCacheFeatureLevel.
   kCachedRead = 30,
+  // Asks the node of the client's machine to renew a sealed volume. Followed by ReplicaNodes. Needs
+  // kNodeRenewalFeatureLevel. See wire/node_renewal.h.
+  kPollNodeRenewal = 31,
 };
 
 // Without it, a clone's replica sends no page: the copy would show zeros for the inherited ones.

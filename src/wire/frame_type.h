@@ -36,6 +36,8 @@ enum class FrameType : std::uint16_t {
   // Between node caches. See wire/node_cache.h.
   kCacheRequest = 15,
   kCacheResponse = 16,
+  // From a reader's node to a replica. It needs kNodeRenewalFeatureLevel. See wire/node_renewal.h.
+  kForwardedRenewal = 17,
 
   // Between a client and a replica.
   kClientRequest = 20,

@@ -5,6 +5,7 @@ import errno
 import os
 import re
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -137,3 +138,27 @@ def test_revoked_token_reads_nothing_that_its_node_has_cached(tree):
 
         with assert_errno(errno.EACCES, errno.EIO):
             (reader.path / "large-2").read_bytes()
+
+
+def count_tcp_connections(host, front_end):
+    """psutil lists only the sockets of its own network namespace."""
+    pids = [process.pid for process in front_end.get_processes()]
+    sockets = run_command(*host.command_prefix, "ss", "-Htnp").stdout.decode()
+    return sum(sockets.count(f"pid={pid},") for pid in pids)
+
+
+@pytest.mark.long_fault
+def test_idle_reader_keeps_a_short_ttl_through_its_node_and_through_a_pause_of_it(tree):
+    with mount_volume(tree.host, "tree", "--read-only") as reader:
+        wait_until(lambda: count_tcp_connections(tree.host, reader) == 0,
+                   "the reader had no TCP connection")
+        tree.cluster.run("volume", "update", "tree", "--ttl", "1s")
+        time.sleep(12)  # Exceeds an attachment and the ttl.
+
+        with tree.cluster.pause_daemons(tree.node_name):
+            wait_until(lambda: count_tcp_connections(tree.host, reader) > 0,
+                       "the reader renewed by itself")
+            time.sleep(12)
+
+        tree.assert_files(reader.path, ["large-0"])
+        assert tree.cluster.get_volume_info("tree")["sealed"]

@@ -1,0 +1,58 @@
+# Who connects and who retries
+
+**Problem.** On 800 nodes, [an upgrade took down the machines of popular volumes](../bugs/idle-readers-overload-replicas.md), and [an overload became an outage of the root](../bugs/jobs-bypass-gateways.md).
+Every job had its own connections, and answered silence with more of them. Earlier runs had missed that, because a few processes held all their attachments.
+
+**Rule.** A node's connections and retries may grow with the nodes that talk to it, but not with the jobs that only read or wait. Longer timeouts would only move the load at which the storm starts.
+The results are in [Renewals through the node](../../docs/design/node-renewals.md) and [Finding a gateway](../../docs/design/gateway.md#finding-a-gateway).
+
+## Who renews while the node has no confirmation
+
+Merging the renewals of a machine is simple. The fallback is the hard part, because the node cannot tell a slow group from its own isolation.
+
+| Option | Result |
+|---|---|
+| No renewal of a sealed volume without a ttl | Unsafe: `volume update` can add a ttl at any time |
+| Every reader renews by itself once the node is late | Safe, but a slow group is exactly when all readers of the fleet would connect to it. Rejected without a measurement |
+| The readers wait while their node has a root session | A stall of the machine's uplink also ends that session, so the storm remains. And a node that reaches the root but not the group would lose the volume. Rejected without a measurement |
+| One delegate for each volume | Another credential's holder could keep that role without renewing |
+| **One delegate for each volume and credential** | Bounded by machines and credentials, whatever the cause |
+
+A delegate that simply made calls would open about 135 connections in 12 s if the replicas drop its packets: three members, two proxies for each, and three SYNs for each attempt. That is a count from the code.
+So it first probes one member at a time, which measured 15.
+
+The first plan had the node hold each request until the confirmation, with registered readers. Polls that are answered at once need no waiters, no timers and no registration after a restart, for one more local message in each interval.
+A second draft counted "pending" as a sign of life. A daemon that crashes every 0.6 s gives that answer forever, so now only a confirmation or a named delegate does.
+
+The node sends each renewal to all voters instead of tracking the leader. That triples the messages, but not those of the leader, and a paused leader needs no timeout.
+
+Connections that one idle job opens in a fault of 12 s, with 8 jobs on one machine:
+
+| Fault | 0.4.0 | Now |
+|---|---|---|
+| The leader restarts or is paused | Not recorded | 0 |
+| The leader drops the machine's packets | Not recorded | 0.4 |
+| All replicas are paused | About 96 | 0.6 |
+| All replicas drop packets | Not recorded | 1.9 |
+
+## Idle links
+
+A link counted its idle time in scans, and scans run only while a link awaits a frame. So a reader that renewed every 2.5 s was never idle for more than one scan, and reconnected within milliseconds.
+The idle timeout now uses the clock. It doubles with each close, because a client that reads every 7 s would otherwise pay four handshakes for each read.
+A first version counted the hello of the control connection as a use, which doubled the first timeout.
+
+## Waiting for the root
+
+A client used to probe the voters itself in order to name the cause of an error, `lost` above all. The gateway now reports its own search, so the client needs no voter.
+It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may cut off only the daemon. All views have the same sample of 16 nodes, on which the choice of relays depends, so the gateway names its own peers instead.
+
+## What remains
+
+- **The upgrade from 0.4.0 runs at feature level 3**, where each reader still renews by itself. New clients do not reconnect while idle, but those of 0.4.0 do.
+- **With a token for each job**, each job is its own delegate. It then opens one connection every 2 s to a silent group, and the node sends one renewal for each job.
+- **A paused or dead node** makes all readers of its machine renew by themselves. So does the standby thread of a reader whose main thread is late by about 0.75 s.
+- **A job that starts while its node is silent** knows only the seeds, which are usually the root's voters.
+- **A daemon does not serve its peers before new clients.** It cannot tell them apart before the handshake, since both may hold the secret and come from one machine. That needs a mark in the first message, or a second listener.
+- **Writers** keep their own connections, and a stall still makes each probe all members, also through proxies.
+- The delegate is not replaced if only its own paths are broken as well as those of its node.
+- Nothing here was measured on separate machines.

@@ -1,0 +1,279 @@
+// Idle readers of a sealed volume, whose node renews for them.
+#include "sim/scenarios/node_cache_scenario.h"
+#include "wire/frame_type.h"
+
+namespace ramvol::sim {
+namespace {
+
+struct NodeRenewalScenario : NodeCacheScenario {
+  static constexpr std::size_t kReaderCount = 8;
+
+  explicit NodeRenewalScenario(ClusterOptions options = {})
+      : NodeCacheScenario({}, std::move(options)) {
+    for (SimulatedNode& any_node : cluster.get_nodes()) {
+      any_node.cpu_costs = {.handshake = 2ms, .received_frame = 20us, .written_connection = 20us};
+    }
+    add_readers(red, kReaderCount);
+    cluster.advance_time(10s);
+    network.set_frame_filter([this](const Host& source, const Host& target, const Frame& frame) {
+      if (frame.type == FrameType::kHello && &target != &node && is_reader(source)) {
+        ++remote_connection_counts[&source];
+      }
+      forwarded_count += frame.type == FrameType::kForwardedRenewal ? 1 : 0;
+      return FrameAction::kDeliver;
+    });
+  }
+
+  ~NodeRenewalScenario() { network.set_frame_filter({}); }
+
+  void add_readers(const Caller& caller, std::size_t count) {
+    for (; count > 0; --count) {
+      SimulatedClient& client = add_local_client(node, caller);
+      client.store_volume_key(caller.call_root(&RootClient::find_volume, "hot").value());
+      readers.push_back(
+          client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value());
+      cluster.advance_time(170ms);
+    }
+  }
+
+  [[nodiscard]] bool is_reader(const Host& host) const {
+    return std::ranges::any_of(
+        readers, [&](const Attachment& reader) { return &reader.get_client() == &host; });
+  }
+
+  void set_short_ttl() {
+    ASSERT_OK(red.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 1s}));
+  }
+
+  bool is_retired() {
+    return std::ranges::any_of(replicas, [this](const SimulatedNode* replica) {
+      const auto status = replica->get_status(volume_id);
+      return !status || status->is_retired;
+    });
+  }
+
+  void cut_node_from_cluster() {
+    for (const SimulatedNode& other : cluster.get_nodes()) {
+      network.partition_hosts(node, other);
+    }
+  }
+
+  std::size_t count_remote_connections() {
+    std::size_t count = 0;
+    for (const Attachment& reader : readers) {
+      count += std::ranges::count_if(Network::list_connected_hosts(reader.get_client()),
+                                     [this](const Host* host) { return host != &node; });
+    }
+    return count;
+  }
+
+  static std::optional<ErrorCode> find_credential_error(const Attachment& reader) {
+    SimulatedClient& client = reader.get_client();
+    return client
+        .start_operation<std::optional<ErrorCode>>([&client](const auto& callback) {
+          const Error* error = client.get_runtime().find_credential_error();
+          callback(error != nullptr ? std::optional(error->code) : std::nullopt);
+        })
+        .wait_for_result()
+        .value();
+  }
+
+  SimulatedNode& node = *other_nodes[0];
+  const std::vector<SimulatedNode*> replicas = get_voters(volume_id);
+  std::vector<Attachment> readers;
+  std::map<const Host*, int> remote_connection_counts;  // That the readers have opened.
+  int forwarded_count = 0;
+};
+
+class NodeRenewals : public testing::Test, protected NodeRenewalScenario {};
+
+TEST_F(NodeRenewals, KeepAVolumeWithoutAnyRemoteConnectionOfItsReaders) {
+  set_short_ttl();
+
+  cluster.advance_time(25s);
+
+  EXPECT_FALSE(is_retired());
+  EXPECT_EQ(count_remote_connections(), 0);
+  EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
+  EXPECT_LE(forwarded_count, 11 * 3) << "one for each interval and replica";
+}
+
+TEST_F(NodeRenewals, EndWithTheLastReader) {
+  set_short_ttl();
+  cluster.advance_time(5s);
+
+  for (const Attachment& reader : readers) {
+    reader.get_client().pause_host();
+  }
+
+  EXPECT_TRUE(cluster.wait_until([&] { return is_retired(); }, 11s));
+}
+
+TEST_F(NodeRenewals, CostTheReadersNoConnectionInARollingRestart) {
+  for (SimulatedNode& any_node : cluster.get_nodes()) {
+    any_node.crash_daemon();
+    cluster.advance_time(700ms);
+  }
+  cluster.advance_time(5s);
+
+  EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
+}
+
+TEST_F(NodeRenewals, LetOnlyOneReaderProbeASilentGroup) {
+  for (SimulatedNode* replica : replicas) {
+    replica->pause_host();
+  }
+  cluster.advance_time(12s);
+  for (SimulatedNode* replica : replicas) {
+    replica->resume_host();
+  }
+
+  // The hellos of the probes are sent once their connections are accepted.
+  cluster.advance_time(100ms);
+  EXPECT_LE(remote_connection_counts.size(), 1);
+  cluster.advance_time(20s);
+  EXPECT_EQ(count_remote_connections(), 0);
+}
+
+TEST_F(NodeRenewals, PassToAnotherReaderIfTheDelegateIsPaused) {
+  set_short_ttl();
+  cut_node_from_cluster();
+
+  // A reader connects to other nodes for its root client too, but sends them no kHello.
+  for (std::size_t paused_count = 0; paused_count < 3; ++paused_count) {
+    ASSERT_TRUE(cluster.wait_until([&] { return remote_connection_counts.size() > paused_count; }));
+    for (const Attachment& reader : readers) {
+      if (remote_connection_counts.contains(&reader.get_client())) {
+        reader.get_client().pause_host();
+      }
+    }
+  }
+  cluster.advance_time(12s);
+
+  EXPECT_FALSE(is_retired());
+  EXPECT_EQ(remote_connection_counts.size(), 4);
+  network.heal_partitions();
+}
+
+TEST_F(NodeRenewals, TellTheReadersWhereTheirVolumeHasMoved) {
+  for (const SimulatedNode* replica : replicas) {
+    ASSERT_OK(call_root(&RootClient::drain_node, replica->get_name(), true));
+    ASSERT_TRUE(cluster.wait_until([&] { return !replica->get_status(volume_id); }, 30s));
+    cluster.advance_time(15s);
+  }
+  remote_connection_counts.clear();
+
+  cluster.advance_time(10s);
+
+  EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
+}
+
+TEST_F(NodeRenewals, EndOnlyTheReadersOfARevokedTokenOnANodeThatHasMissedTheRevocation) {
+  const Caller other_holder = add_token_holder("red");
+  add_readers(other_holder, 1);
+  set_short_ttl();
+  cluster.advance_time(10s);
+  filter_control_messages([&](const Host&, const Host& target, const auto& envelope) {
+    return &target == &node && envelope.command().has_update_access() ? FrameAction::kDrop
+                                                                      : FrameAction::kDeliver;
+  });
+
+  std::ignore =
+      cluster.get_operator_client().call_root(&RootClient::revoke_token, red.get_token_id());
+  cluster.advance_time(3500ms);
+
+  for (std::size_t index = 0; index < kReaderCount; ++index) {
+    EXPECT_EQ(find_credential_error(readers[index]), ErrorCode::kPermissionDenied) << index;
+  }
+  EXPECT_EQ(find_credential_error(readers.back()), std::nullopt);
+  cluster.advance_time(12s);
+  EXPECT_FALSE(is_retired());
+}
+
+TEST_F(NodeRenewals, LetAReaderSeeADeletionAtItsNextRead) {
+  ASSERT_OK(red.call_root(&RootClient::delete_volume, "hot"));
+
+  EXPECT_ERROR(readers[0].read_bytes(0, 1), ErrorCode::kNotFound);
+}
+
+enum class RenewingNodeFault : std::uint8_t {
+  kPause,
+  kFreeze,
+  kStopDaemon,
+  kCrashLoop,
+  kKillAnchor,
+  kCutFromAllNodes,
+};
+
+// The second parameter shifts the fault against the renewals.
+class NodeRenewalFaults : public testing::TestWithParam<std::tuple<RenewingNodeFault, int>>,
+                          protected NodeRenewalScenario {};
+
+// The ttl is added during the fault, so no reader knows of it.
+TEST_P(NodeRenewalFaults, LetNoShortTtlEnd) {
+  const auto [fault, phase] = GetParam();
+  cluster.advance_time(phase * 900ms);
+  switch (fault) {
+    case RenewingNodeFault::kPause:
+      node.pause_host();
+      break;
+    case RenewingNodeFault::kFreeze:
+      node.pause_host(ClockMode::kFrozen);
+      break;
+    case RenewingNodeFault::kStopDaemon:
+      node.stop_daemon();
+      break;
+    case RenewingNodeFault::kKillAnchor:
+      node.kill_anchor();
+      break;
+    case RenewingNodeFault::kCrashLoop:  // Each daemon answers polls, and confirms nothing.
+    case RenewingNodeFault::kCutFromAllNodes:
+      cut_node_from_cluster();
+  }
+  set_short_ttl();
+
+  for (int step = 0; step < 20; ++step) {
+    cluster.advance_time(600ms);
+    if (fault == RenewingNodeFault::kCrashLoop) {
+      node.crash_daemon();
+    }
+  }
+  network.heal_partitions();
+  node.resume_host();
+  node.start_daemon();
+  cluster.advance_time(15s);
+
+  EXPECT_FALSE(is_retired());
+  if (fault != RenewingNodeFault::kKillAnchor) {
+    remote_connection_counts.clear();
+    cluster.advance_time(5s);
+    EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, NodeRenewalFaults,
+    testing::Combine(testing::Values(RenewingNodeFault::kPause, RenewingNodeFault::kFreeze,
+                                     RenewingNodeFault::kStopDaemon, RenewingNodeFault::kCrashLoop,
+                                     RenewingNodeFault::kKillAnchor,
+                                     RenewingNodeFault::kCutFromAllNodes),
+                     testing::Values(0, 2)));
+
+TEST(NodeRenewalLevel, IsNotReachedByLevelThree) {
+  NodeRenewalScenario scenario({.feature_level = 3});
+  scenario.cluster.advance_time(5s);
+  EXPECT_EQ(scenario.forwarded_count, 0);
+
+  ASSERT_TRUE(scenario.cluster.poll_until(
+      [&] {
+        const auto finalization = scenario.call_root(&RootClient::finalize_upgrade);
+        return finalization && finalization->feature_level() == kMaxFeatureLevel;
+      },
+      30s));
+  scenario.cluster.advance_time(15s);
+
+  EXPECT_EQ(scenario.count_remote_connections(), 0);
+}
+
+}  // namespace
+}  // namespace ramvol::sim
