@@ -15,6 +15,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Pages and paths that a mount's kernel keeps](design/reader-page-cache.md)
 - [Pushing changes to readers](design/pushed-changes.md)
 - [One session for each live reader](design/reader-sessions.md)
+- [One deadline for a reader's call, and notifications that may block](design/reader-rules.md)
 - [Read leases, and one confirmation for each call](design/read-leases.md)
 - [The round trips of a reader, and its floor](design/reader-round-trips.md)
 - [A lease on names, and a fence in the recovery](design/root-lease.md)
@@ -32,6 +33,9 @@ the code of its time; [docs](../docs) describe the current product.
 - [A copy from a node whose clock had jumped admitted a successor early](bugs/copied-grant-age-from-a-jumped-clock.md)
 - [Leads of the core](bugs/leads-of-the-core.md)
 - [A reader deadlocked with a process that called `readv` and `mmap`](bugs/reader-deadlocked-with-readv.md)
+- [Over 1,024 mapped files raised `SIGBUS` after two pauses](bugs/revoked-lease-raised-sigbus.md)
+- [A busy, distant writer starved a page fault](bugs/writer-starved-page-fault.md)
+- [A reader reported an old end of file after it had lost contact](bugs/old-size-after-lost-contact.md)
 - [A split read was torn while its thread waited for a CPU](bugs/split-read-of-a-runnable-thread.md)
 - [A reader's kernel got its true size back before the reader had a lease](bugs/size-updated-without-a-lease.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)

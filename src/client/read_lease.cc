@@ -30,7 +30,7 @@ void ReadLease::lease_volume() {
 }
 
 void ReadLease::add_stream(std::uint64_t stream_id) {
-  if (!has_ended_ && stream_sequences_.try_emplace(stream_id, sequence_ + 1).second &&
+  if (!has_ended_ && !is_full() && stream_sequences_.try_emplace(stream_id, sequence_ + 1).second &&
       !covers_volume()) {
     has_new_stream_ = true;
     schedule_poll(get_time());
@@ -201,7 +201,8 @@ bool ReadLease::handle_notice(const LeasePoll& poll, Reply reply) {
 // During a lapse the leader may have committed changes of a copy that is outside the process.
 void ReadLease::record_grant(const LeaseNotice& notice, LeaseListener::Notice& changes) {
   const Time now = get_time();
-  if (notice.has_flag(LeaseNotice::kIsRevoked) && volume_time_ && now >= *volume_time_) {
+  is_revoked_ = notice.has_flag(LeaseNotice::kIsRevoked);
+  if (is_revoked_ && volume_time_ && now >= *volume_time_) {
     volume_time_ = now + kLeaseRevocationDuration;
   }
   if (!notice.has_flag(LeaseNotice::kGrantsLease)) {

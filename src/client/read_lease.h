@@ -36,6 +36,9 @@ class ReadLease final : public ReadLeaseIo, public std::enable_shared_from_this<
     return volume_sequence_ <= covered_sequence_;
   }
   [[nodiscard]] bool covers_stream(std::uint64_t stream_id) const override;
+  [[nodiscard]] bool is_full() const override {
+    return is_revoked_ && stream_sequences_.size() >= kMaxLeasedStreamCount;
+  }
   [[nodiscard]] bool is_unavailable() const override;
   [[nodiscard]] std::optional<Time> find_expiry_time() const override { return expiry_time_; }
   [[nodiscard]] LogIndex get_min_index() const override { return min_index_; }
@@ -73,6 +76,7 @@ class ReadLease final : public ReadLeaseIo, public std::enable_shared_from_this<
   std::uint64_t covered_sequence_ = 0;  // Of the last answer with LeaseNotice::kCoversStreams.
   int active_poll_count_ = 0;
   bool has_new_stream_ = false;
+  bool is_revoked_ = false;  // As of the last notice.
   bool has_failed_ = false;
   bool has_ended_ = false;
 

@@ -38,6 +38,7 @@ class ReadLeaseIo {
 
   // Asks for a lease on every stream, for as long as the leader grants that.
   virtual void lease_volume() = 0;
+  // Does nothing while is_full().
   virtual void add_stream(std::uint64_t stream_id) = 0;
   virtual void remove_stream(std::uint64_t stream_id) = 0;
   // Ends the lease for good. Calls `callback` once the leader has answered, or the poll has failed.
@@ -48,6 +49,9 @@ class ReadLeaseIo {
 
   [[nodiscard]] virtual bool covers_volume() const = 0;
   [[nodiscard]] virtual bool covers_stream(std::uint64_t stream_id) const = 0;
+  // Returns whether the streams fill a poll, and the leader refuses a lease on the whole volume.
+  // The holder must then remove some.
+  [[nodiscard]] virtual bool is_full() const = 0;
   // Returns whether no lease can be expected soon: the group lacks kReadLeaseFeatureLevel or has
   // too many holders, or the last poll has failed.
   [[nodiscard]] virtual bool is_unavailable() const = 0;

@@ -11,6 +11,7 @@ import struct
 import termios
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -178,13 +179,20 @@ def test_mapping_of_a_killed_mount_has_no_old_data(writer, reader):
 
 @pytest.mark.parametrize("victim", ["mount", "last_watchdog"])
 def test_watchdog_drops_more_files_than_its_descriptor_limit(writer, reader, victim):
+    def has_volume_file(process):
+        targets = (path.readlink() for path in Path(f"/proc/{process.pid}/fd").iterdir())
+        try:
+            return any(not str(target).startswith(("socket:", "/dev/fuse")) for target in targets)
+        except FileNotFoundError:  # It has just closed one.
+            return True
+
     descriptor_limit = 8
     [watchdog] = reader.process.children()
     names = [f"file-{index}" for index in range(2 * descriptor_limit)]
     with contextlib.ExitStack() as exit_stack:
         for _ in range(2):
             exit_stack.close()
-            wait_until(lambda: all(child.num_fds() <= 2 for child in reader.process.children(True)),
+            wait_until(lambda: not any(map(has_volume_file, reader.process.children(True))),
                        "the watchdogs had closed the unmapped files")
             mappings = []
             for name in names:

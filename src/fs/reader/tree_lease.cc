@@ -62,6 +62,11 @@ bool TreeLease::covers_inode(InodeId inode_id) const {
                                                        changed_data_.get_change_index(inode_id)));
 }
 
+bool TreeLease::is_file_leased(InodeId inode_id) const {
+  return acknowledged_index_ != 0 && lease_->covers_stream(inode_id) &&
+         lease_->is_valid(channel_.get_time());
+}
+
 bool TreeLease::may_cache_file(InodeId inode_id) const {
   return lease_->is_unavailable() ||
          (lease_->covers_stream(inode_id) &&

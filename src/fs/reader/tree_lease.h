@@ -54,6 +54,11 @@ class TreeLease final : private LeaseListener {
   // For a file whose pages the kernel caches.
   void add_file(InodeId inode_id) { lease_->add_stream(inode_id); }
   void remove_file(InodeId inode_id) { lease_->remove_stream(inode_id); }
+  // See ReadLeaseIo::is_full().
+  [[nodiscard]] bool is_full() const { return lease_->is_full(); }
+  // Returns whether may_cache_file() needs only the commit of the acknowledged changes, and those
+  // need no further acknowledgement. The first entry of a new leader can.
+  [[nodiscard]] bool is_file_leased(InodeId inode_id) const;
   // Returns whether the kernel may cache the file's data as the tree has it: each later change is
   // among the unacknowledged ones, or will be. It is also true if no lease is available.
   [[nodiscard]] bool may_cache_file(InodeId inode_id) const;

@@ -293,11 +293,6 @@ int InodeProbe::expire_open_file(int descriptor, std::uint64_t extra_bytes) {
   return error;
 }
 
-int InodeProbe::drop_pages(InodeId inode_id) {
-  const FileResult<ThreadDescriptor> file = open_private_entry(inode_id);
-  return file ? drop_open_file_pages(file->get(), kMaxRefreshCount) : file.error();
-}
-
 int InodeProbe::drop_writer_pages(InodeId inode_id) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
   if (!file) {

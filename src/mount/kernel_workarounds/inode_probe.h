@@ -82,8 +82,8 @@ class InodeProbe {
   int write_back_file(InodeId inode_id);
   // Never takes that lock, and fails instead.
   int write_back_unleased_file(InodeId inode_id, const std::string& lock_table);
-  // Like drop_pages(), with as many attempts as it takes. The mount has then received every
-  // write-back of the dropped pages.
+  // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them. The
+  // mount has then received every write-back of the dropped pages.
   int drop_writer_pages(InodeId inode_id);
   // Drops the pages, and raises the kernel's size so that no read ends without a request. Fails
   // with EAGAIN while a call extends the file.
@@ -115,8 +115,6 @@ class InodeProbe {
   int use_open_file(InodeId inode_id, absl::FunctionRef<int(int descriptor)> action);
 
   // For a reader.
-  // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them.
-  int drop_pages(InodeId inode_id);
   // The mount must answer with `status`. A file that `is_open` on the mount is kept until another
   // task or the end of the thread, so that each further append needs one request instead of three.
   int apply_file_status(const FileStatus& status, bool is_open);

@@ -28,8 +28,7 @@ FileResult<const Inode*> find_inode(const FileResult<const FileTree*>& tree, Ino
 
 InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSession& reader_session,
                            Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
-                           PageWatchdog& watchdog,
-                           std::unique_ptr<HelperThread> notification_thread,
+                           PageWatchdog& watchdog, std::unique_ptr<PageInvalidator> invalidator,
                            LeaseObserver lease_observer)
     : loop_(loop),
       file_system_(file_system),
@@ -41,21 +40,25 @@ InodeUpdater::InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSessi
         reader_session_.remove_registration(
             inode_id, InodeRegistration::kIsDirectory | InodeRegistration::kIsHeldOrphan);
       }),
-      invalidator_(session, std::move(notification_thread)),
-      page_reader_(
-          file_system, reader_session, prefetcher, session, view_, probes, invalidator_, watchdog,
-          [this](InodeId inode_id) { queue_request(inode_id); }, std::move(lease_observer)),
+      invalidator_(std::move(invalidator)),
+      expiry_(file_system, reader_session, view_, *invalidator_, watchdog,
+              std::move(lease_observer)),
+      page_reader_(file_system, reader_session, prefetcher, session, view_, probes, *invalidator_,
+                   watchdog, expiry_, deadlines_,
+                   [this](InodeId inode_id) { queue_request(inode_id); }),
       direct_reader_(file_system, reader_session, prefetcher) {}
 
 bool InodeUpdater::stop() {
   if (!std::exchange(is_stopping_, true)) {
-    page_reader_.stop();
+    expiry_.stop();
+    page_reader_.disable_cache();
   }
-  return page_reader_.is_idle();
+  return invalidator_->is_idle() && expiry_.is_idle();
 }
 
 // An update can complete a stage of the follower at once, whose report is then due.
 Time InodeUpdater::poll() {
+  const Time deadline_time = deadlines_.poll();
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
@@ -63,10 +66,13 @@ Time InodeUpdater::poll() {
   if (!is_stopping_) {
     follower_.poll();
   }
-  const Time expiry_time = page_reader_.poll();
+  const Time read_time = page_reader_.poll();
+  const Time expiry_time = expiry_.poll();
+  continue_update();
   follower_.poll_lease();
+  fail_late_calls();
   start_next_update();
-  return std::min({expiry_time, remainder_time, lookup_deadline_,
+  return std::min({deadline_time, read_time, expiry_time, remainder_time, lookup_deadline_,
                    open_predictor_.poll(loop_.get_time()), reader_session_.poll(),
                    watchdog_.poll()});
 }
@@ -91,7 +97,9 @@ void InodeUpdater::synchronize_inode(pid_t thread_id, InodeId inode_id,
     synchronize_tree_inode(inode_id, tree, callback);
   };
   const bool is_directory = view_.has_directory(inode_id);
-  if (is_directory && is_walk_leased(thread_id, inode_id)) {
+  if (has_timed_out(inode_id)) {
+    handle_tree(tl::unexpected(EIO));
+  } else if (is_directory && is_walk_leased(thread_id, inode_id)) {
     file_system_.get_known_tree(std::move(handle_tree));
   } else if (is_directory && inode_id != kRootInodeId) {
     reader_session_.confirm_directory(inode_id, std::move(handle_tree));
@@ -108,6 +116,7 @@ void InodeUpdater::synchronize_inode(pid_t thread_id, InodeId inode_id,
 // that. So the reply then follows the probe's update.
 void InodeUpdater::synchronize_tree_inode(InodeId inode_id, const FileResult<const FileTree*>& tree,
                                           const FileCallback<FileStatus>& callback) {
+  expiry_.check_expiry();
   if (const auto status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt) {
     view_.is_removal_applied(**tree, inode_id) && !probes_.is_granting_search()
         ? callback(*status)
@@ -127,7 +136,7 @@ void InodeUpdater::synchronize_tree_inode(InodeId inode_id, const FileResult<con
 }
 
 void InodeUpdater::update_inode(InodeId inode_id, FileCallback<FileStatus> callback) {
-  queue_request(inode_id).callbacks.push_back(std::move(callback));
+  queue_request(inode_id).calls.push_back({std::move(callback), deadlines_.read_running_time()});
 }
 
 // When an update finds a name stale, the kernel forgets the unused inodes below it. A removed
@@ -138,11 +147,11 @@ void InodeUpdater::update_directory(const FileTree& tree, InodeId inode_id,
     update_inode(inode_id, std::move(callback));
     return;
   }
-  update_inode(view_.find_named_ancestor(tree, inode_id),
-               [=, this](const FileResult<FileStatus>& /*ancestor*/) {
-                 needs_forgets_ = true;
-                 update_inode(inode_id, callback);
-               });
+  update_inode(
+      view_.find_named_ancestor(tree, inode_id), [=, this](const FileResult<FileStatus>& ancestor) {
+        needs_forgets_ = true;
+        !ancestor&& ancestor.error() == EIO ? callback(ancestor) : update_inode(inode_id, callback);
+      });
 }
 
 void InodeUpdater::keep_deleted_files(const FileTree& tree) {
@@ -163,16 +172,16 @@ void InodeUpdater::complete_read(InodeId inode_id, const FileResult<Bytes>& data
     callback(data);
     return;
   }
-  queue_request(inode_id).callbacks.emplace_back(
-      [callback, copy = std::vector(data->begin(), data->end())](
-          const FileResult<FileStatus>& /*status*/) { callback(Bytes(copy)); });
+  update_inode(inode_id, [callback, copy = std::vector(data->begin(), data->end())](
+                             const FileResult<FileStatus>& /*status*/) { callback(Bytes(copy)); });
 }
 
 void InodeUpdater::update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
                                const FileCallback<FileStatus>& callback) {
+  expiry_.check_expiry();
   const FileResult<const Inode*> inode = find_inode(tree, inode_id);
   if (inode && view_.needs_update(**tree, **inode)) {
-    queue_request(inode_id).callbacks.push_back(callback);
+    update_inode(inode_id, callback);
   } else {
     callback(inode.map(&Inode::get_status));
   }
@@ -204,6 +213,7 @@ void InodeUpdater::look_up_entry(const EntryName& entry, const FileCallback<File
       callback(tl::unexpected(error));
       return;
     }
+    expiry_.check_expiry();
     const FileStatus status = (*inode)->get_status();
     const Certainty certainty =
         S_ISREG(status.mode) ? view_.get_certainty(status.inode_id) : Certainty::kKnown;
@@ -227,13 +237,17 @@ void InodeUpdater::resume_lookups() {
 }
 
 void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& callback) {
+  if (has_timed_out(inode_id)) {
+    callback(EIO);
+    return;
+  }
   const auto complete = [=, this](const FileResult<FileStatus>& status) {
     const int error = is_stopping_ ? ENOTCONN : status ? 0 : status.error();
     if (error != 0) {
       remove_open_file(inode_id);
     } else {
       ++open_count_;
-      page_reader_.record_size(inode_id);
+      expiry_.record_size(inode_id);
     }
     callback(error);
     loop_.request_poll();
@@ -249,7 +263,7 @@ void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& c
 void InodeUpdater::release_file(InodeId inode_id) {
   remove_open_file(inode_id);
   if (--open_count_ == 0) {
-    page_reader_.cancel_expiry();
+    expiry_.cancel_expiry();
   }
 }
 
@@ -275,7 +289,16 @@ void InodeUpdater::requeue_request(InodeId inode_id) {
   Request request = *std::exchange(active_request_, {});
   Request& retry = queue_request(inode_id);
   retry.attempt_count = request.attempt_count;
-  std::ranges::move(request.callbacks, std::back_inserter(retry.callbacks));
+  retry.first_lapse_time = request.first_lapse_time;
+  std::ranges::move(request.calls, std::back_inserter(retry.calls));
+}
+
+// An update undoes the raised size of an expiry, so each write that the tree lacks must wait for
+// this reader.
+bool InodeUpdater::needs_lease(InodeId inode_id) const {
+  return view_.is_open(inode_id) && view_.is_size_expired(inode_id) && !is_stopping_ &&
+         loop_.get_time() >=
+             reader_session_.get_session_expiry_time(file_system_.get_known_log_index());
 }
 
 void InodeUpdater::start_next_update() {
@@ -287,15 +310,22 @@ void InodeUpdater::start_next_update() {
     queued_ids_.pop_front();
     active_request_ = std::move(queued_requests_.extract(inode_id).mapped());
     const auto start = std::bind_front(&InodeUpdater::start_update, this, inode_id);
-    // An update undoes the raised size of an expiry, so the next write must wait for this reader.
-    const bool needs_lease =
-        view_.is_open(inode_id) && !is_stopping_ && !reader_session_.has_session_lease();
-    needs_lease ? reader_session_.confirm_by_poll(start) : file_system_.get_known_tree(start);
+    needs_lease(inode_id) ? reader_session_.confirm_by_poll(start)
+                          : file_system_.get_known_tree(start);
   }
 }
 
 void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTree*>& tree) {
-  if (view_.has_overrides()) {
+  expiry_.check_expiry();
+  if (tree && needs_lease(inode_id)) {  // On a slow link, reading the tree can outlast the lease.
+    const Duration now = deadlines_.read_running_time();
+    const Duration lapse_time = active_request_->first_lapse_time.value_or(now);
+    active_request_->first_lapse_time = lapse_time;
+    now - lapse_time < CallDeadlines::kCallTimeout ? requeue_request(inode_id)
+                                                   : complete_request(tl::unexpected(EIO));
+    return;
+  }
+  if (tree && view_.has_overrides()) {
     requeue_request(inode_id);
     return;
   }
@@ -312,6 +342,9 @@ void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTre
     complete_request(status);
     return;
   }
+  if (view_.is_open(inode_id)) {
+    expiry_.schedule_size_expiry();
+  }
   update_ = view_.begin_update(**tree, *status);
   // A move can give a working directory new ancestors.
   for (const DirectoryPlan::Directory& directory : update_.plan.directories) {
@@ -319,12 +352,20 @@ void InodeUpdater::start_update(InodeId inode_id, const FileResult<const FileTre
       reader_session_.add_registration(directory.inode_id, InodeRegistration::kIsDirectory);
     }
   }
-  if (!update_.drops_pages) {
-    apply_statuses();
-    return;
+  update_step_ = update_.drops_pages ? UpdateStep::kStartDrop : UpdateStep::kAwaitDrop;
+  continue_update();
+}
+
+void InodeUpdater::continue_update() {
+  if (update_step_ == UpdateStep::kStartDrop &&
+      page_reader_.start_page_drop(update_.status.inode_id)) {
+    update_step_ = UpdateStep::kAwaitDrop;
   }
-  probes_.submit_task([inode_id](InodeProbe& probe) { return probe.drop_pages(inode_id); },
-                      [this](int error) { error == 0 ? apply_statuses() : end_update(error); });
+  if (update_step_ == UpdateStep::kAwaitDrop &&
+      (!update_.drops_pages || invalidator_->is_drop_complete())) {
+    update_step_ = UpdateStep::kOther;
+    apply_statuses();
+  }
 }
 
 void InodeUpdater::apply_statuses() {
@@ -345,8 +386,8 @@ void InodeUpdater::apply_statuses() {
 
 void InodeUpdater::end_update(int error) {
   const bool has_succeeded = view_.end_update(update_, /*has_succeeded=*/error == 0);
-  if (view_.is_open(update_.status.inode_id)) {
-    page_reader_.record_size(update_.status.inode_id);
+  if (view_.is_open(update_.status.inode_id) && !view_.is_size_expired(update_.status.inode_id)) {
+    expiry_.record_size(update_.status.inode_id);
   }
   resume_lookups();
   if (has_succeeded) {
@@ -361,10 +402,34 @@ void InodeUpdater::end_update(int error) {
 
 void InodeUpdater::complete_request(const FileResult<FileStatus>& status) {
   const Request request = *std::exchange(active_request_, {});
-  for (const FileCallback<FileStatus>& callback : request.callbacks) {
-    callback(status);
+  for (const WaitingCall& call : request.calls) {
+    call.callback(status);
   }
   loop_.request_poll();
+}
+
+// The updates themselves stay queued.
+void InodeUpdater::fail_late_calls() {
+  if (!deadlines_.is_leader_silent()) {
+    return;
+  }
+  std::vector<WaitingCall> late_calls;
+  const auto take_late_calls = [&](Request& request) {
+    const auto late = std::ranges::stable_partition(request.calls, [this](const WaitingCall& call) {
+      return !deadlines_.has_passed(call.start_time);
+    });
+    std::ranges::move(late, std::back_inserter(late_calls));
+    request.calls.erase(late.begin(), late.end());
+  };
+  if (active_request_) {
+    take_late_calls(*active_request_);
+  }
+  for (auto& [inode_id, request] : queued_requests_) {
+    take_late_calls(request);
+  }
+  for (const WaitingCall& call : late_calls) {
+    call.callback(tl::unexpected(EIO));
+  }
 }
 
 }  // namespace ramvol

@@ -20,10 +20,10 @@ namespace ramvol {
 
 class InodeUpdater {
  public:
-  // `notification_thread` has the descriptor of `session`. See MountOptions for the observer.
+  // See MountOptions for the observer.
   InodeUpdater(EventLoop& loop, FileSystem& file_system, ReaderSession& reader_session,
                Prefetcher& prefetcher, FuseSession& session, ProbePool& probes,
-               PageWatchdog& watchdog, std::unique_ptr<HelperThread> notification_thread,
+               PageWatchdog& watchdog, std::unique_ptr<PageInvalidator> invalidator,
                LeaseObserver lease_observer);
 
   // Drops all cached pages, and starts no further update. Requests must be handled until this
@@ -59,13 +59,22 @@ class InodeUpdater {
 
   [[nodiscard]] ChangeApplier& get_change_applier() { return applier_; }
   [[nodiscard]] DirectReader& get_direct_reader() { return direct_reader_; }
+  [[nodiscard]] FileExpiry& get_expiry() { return expiry_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
 
  private:
+  enum class UpdateStep : std::uint8_t { kStartDrop, kAwaitDrop, kOther };
+
+  struct WaitingCall {
+    FileCallback<FileStatus> callback;
+    Duration start_time{};  // In running time.
+  };
+
   struct Request {
-    std::vector<FileCallback<FileStatus>> callbacks;
+    std::vector<WaitingCall> calls;
     int attempt_count = 0;
+    std::optional<Duration> first_lapse_time;  // Of an attempt that has outlasted its lease.
   };
 
   [[nodiscard]] bool is_walk_leased(pid_t thread_id, InodeId directory_id) const;
@@ -78,10 +87,16 @@ class InodeUpdater {
   void requeue_request(InodeId inode_id);
   void start_next_update();
   void start_update(InodeId inode_id, const FileResult<const FileTree*>& tree);
+  void continue_update();
   void apply_statuses();
   void end_update(int error);
   void complete_request(const FileResult<FileStatus>& status);
+  void fail_late_calls();
   void resume_lookups();
+  [[nodiscard]] bool has_timed_out(InodeId inode_id) const {
+    return deadlines_.has_timed_out(inode_id) && !reader_session_.has_session_lease();
+  }
+  [[nodiscard]] bool needs_lease(InodeId inode_id) const;
 
   EventLoop& loop_;
   FileSystem& file_system_;
@@ -90,7 +105,9 @@ class InodeUpdater {
   PageWatchdog& watchdog_;
   ReaderSession& reader_session_;
   KernelView view_;
-  PageInvalidator invalidator_;
+  CallDeadlines deadlines_{file_system_.get_channel(), reader_session_};
+  std::unique_ptr<PageInvalidator> invalidator_;
+  FileExpiry expiry_;
   PageReader page_reader_;
   DirectReader direct_reader_;
   OpenPredictor open_predictor_{reader_session_, view_};
@@ -100,6 +117,7 @@ class InodeUpdater {
   absl::flat_hash_map<InodeId, Request> queued_requests_;
   std::optional<Request> active_request_;
   InodeUpdate update_;  // Of the active request. Constant while a probe uses it.
+  UpdateStep update_step_ = UpdateStep::kOther;
   std::vector<std::pair<EntryName, FileCallback<FileStatus>>> waiting_lookups_;
   Time lookup_deadline_ = kNever;
   std::size_t open_count_ = 0;  // Without the opens that still wait.

@@ -294,9 +294,10 @@ void KernelView::record_page_version(InodeId inode_id, std::uint64_t version) {
   file.page_version = file.page_version.value_or(version);
 }
 
-void KernelView::record_page_read(InodeId inode_id, std::uint64_t version) {
-  record_page_version(inode_id, version);
-  records_.at(inode_id).is_expired = false;
+void KernelView::record_dropped_pages(InodeId inode_id) {
+  if (const auto file = open_files_.find(inode_id); file != open_files_.end()) {
+    file->second.page_version.reset();
+  }
 }
 
 std::uint64_t KernelView::get_max_size(InodeId inode_id) const {
@@ -458,8 +459,7 @@ void KernelView::add_update_status(const FileStatus& status, InodeUpdate& update
   Record& record = records_.at(status.inode_id);
   record.certainty = Certainty::kUpdating;
   record.max_size = std::max(get_max_size(status.inode_id), status.size);
-  record.is_expired = false;
-  if (std::exchange(record.has_raised_size, false)) {
+  if (std::exchange(record.is_size_expired, false)) {
     record.status.size = status.size;
   }
   update.statuses.push_back(status);
@@ -537,24 +537,25 @@ KernelView::Record& KernelView::begin_override(InodeId inode_id) {
 void KernelView::begin_truncation(InodeId inode_id, std::uint64_t size) {
   Record& record = begin_override(inode_id);
   record.status.size =
-      std::exchange(record.has_raised_size, false) ? size : std::min(record.status.size, size);
+      std::exchange(record.is_size_expired, false) ? size : std::min(record.status.size, size);
 }
 
 bool KernelView::begin_expiry(InodeId inode_id) {
   const auto record = records_.find(inode_id);  // FUSE_FORGET can overtake FUSE_RELEASE.
-  if (record == records_.end() || record->second.is_expired || record->second.is_deleted) {
+  if (record == records_.end() || record->second.is_deleted) {
     return false;
   }
   begin_override(inode_id);
-  record->second.max_size += kMaxFileBytes;  // The int of FIONREAD stays the same.
-  record->second.is_expired = true;
+  // The int of FIONREAD stays the same.
+  record->second.max_size =
+      std::max(record->second.max_size, record->second.status.size + kMaxFileBytes);
+  record->second.is_size_expired = true;
   return true;
 }
 
-bool KernelView::record_raised_size(InodeId inode_id) {
-  Record& record = records_.at(inode_id);
-  record.has_raised_size |= record.is_expired;
-  return record.is_expired;
+bool KernelView::is_size_expired(InodeId inode_id) const {
+  const auto record = records_.find(inode_id);
+  return record != records_.end() && record->second.is_size_expired;
 }
 
 void KernelView::record_deletion(InodeId inode_id) {

@@ -87,10 +87,8 @@ class KernelView {
   void record_open(InodeId inode_id) { ++open_files_[inode_id].open_count; }
   void record_release(InodeId inode_id);
   [[nodiscard]] bool is_open(InodeId inode_id) const { return open_files_.contains(inode_id); }
-  // The first is for the start of a read, so that an update waits for it: the file can change while
-  // a layer is read.
   void record_page_version(InodeId inode_id, std::uint64_t version);
-  void record_page_read(InodeId inode_id, std::uint64_t version);
+  void record_dropped_pages(InodeId inode_id);
   // Returns an upper bound of the kernel's size, until the next update begins.
   [[nodiscard]] std::uint64_t get_max_size(InodeId inode_id) const;
 
@@ -112,11 +110,12 @@ class KernelView {
 
   // An override changes a file in the kernel at once, because an update may be waiting for one of
   // its pages. The file needs an update afterwards. The first lowers the size to at most `size`.
-  // The second precedes raising it to get_max_size(), and returns false if that was done already.
+  // The second precedes raising it to get_max_size(), and returns false if the file needs none.
   void begin_truncation(InodeId inode_id, std::uint64_t size);
   bool begin_expiry(InodeId inode_id);
-  // Returns false if a page or an update has followed begin_expiry(), so that the size must stay.
-  bool record_raised_size(InodeId inode_id);
+  // Returns whether no update or truncation has followed begin_expiry(). The recorded size can then
+  // lack acknowledged changes, so the kernel must not get it.
+  [[nodiscard]] bool is_size_expired(InodeId inode_id) const;
   // The file cannot change any more, so begin_expiry() skips it.
   void record_deletion(InodeId inode_id);
   void end_override(InodeId inode_id);
@@ -157,9 +156,8 @@ class KernelView {
     Certainty certainty = Certainty::kKnown;
     bool has_had_subdirectories = false;
     bool is_deleted = false;
-    bool is_expired = false;
-    // Then no last page is cached, and `status` must get the present size before any reply.
-    bool has_raised_size = false;
+    // After the raise no last page is cached, so `status` can get the present size at once.
+    bool is_size_expired = false;
   };
 
   struct OpenFile {

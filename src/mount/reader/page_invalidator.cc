@@ -6,19 +6,67 @@ namespace ramvol {
 namespace {
 
 constexpr std::uint64_t kMaxInvalidatedPagesPerBatch = 4096;
+// One thread drops pages, and one replaces it while it waits for a read.
+constexpr std::size_t kKeptInvalidatorThreadCount = 2;
+// Well within the time from the start of an expiry to the end of the lease.
+constexpr Duration kMaxStarvationDuration = 100ms;
+
+bool has_overlap(std::span<const Extent> ranges, const Extent& range) {
+  return std::ranges::any_of(ranges, [&](const Extent& other) {
+    return other.stream_id == range.stream_id && other.offset < range.offset + range.length &&
+           range.offset < other.offset + other.length;
+  });
+}
+
+// `next_index` is that of a Worker.
+std::span<const Extent> get_unfinished_ranges(std::span<const Extent> batch,
+                                              std::size_t next_index) {
+  return batch.subspan(std::clamp<std::size_t>(next_index, 1, batch.size() + 1) - 1);
+}
 
 }  // namespace
 
+Result<std::unique_ptr<PageInvalidator>> PageInvalidator::create(EventLoop& loop,
+                                                                 int fuse_descriptor,
+                                                                 int watchdog_descriptor) {
+  Result<DeviceClone> device = DeviceClone::create(fuse_descriptor);
+  RAMVOL_RETURN_IF_ERROR(device);
+  std::unique_ptr<PageInvalidator> self(
+      new PageInvalidator(loop, std::move(*device), watchdog_descriptor));
+  if (self->start_worker() == nullptr) {
+    return make_system_error("start the thread that drops a reader's pages");
+  }
+  return self;
+}
+
+PageInvalidator::Worker* PageInvalidator::start_worker() {
+  FileResult<std::unique_ptr<HelperThread>> thread =
+      HelperThread::start(loop_, {device_.get_descriptor(), watchdog_descriptor_});
+  if (!thread) {
+    errno = thread.error();
+    return nullptr;
+  }
+  workers_.emplace_back().thread = std::move(*thread);
+  return &workers_.back();
+}
+
 void PageInvalidator::remove_pages(const Extent& range) {
+  if (active_worker_ != nullptr &&
+      has_overlap(get_unfinished_ranges(active_worker_->batch, active_worker_->next_index),
+                  range)) {
+    cancel_batch();
+  }
   for (PagesByInode* files : {&filled_pages_, &expired_pages_}) {
     if (const auto file = files->find(range.stream_id); file != files->end()) {
       file->second.remove_range(get_touched_pages(range.offset, range.length));
     }
   }
+  start_batch();
 }
 
 void PageInvalidator::add_pages(const Extent& range) {
   if (range.offset < kMaxFileBytes) {
+    emptied_ids_.erase(range.stream_id);
     filled_pages_[range.stream_id].add_range(get_touched_pages(range.offset, range.length));
   }
 }
@@ -33,18 +81,40 @@ void PageInvalidator::drop_pages(absl::FunctionRef<bool(InodeId)> predicate) {
     if (!predicate(inode_id)) {
       return false;
     }
+    emptied_ids_.insert(inode_id);
     for (const auto& [end_page, start] : pages.get_ranges()) {
       expired_pages_[inode_id].add_range({start.first, end_page});
     }
     return true;
   });
-  if (is_idle()) {
-    start_batch();
+  start_batch();
+}
+
+// The thread stops after its present notification, which can only drop pages a second time.
+void PageInvalidator::cancel_batch() {
+  Worker& worker = *std::exchange(active_worker_, nullptr);
+  const std::size_t next_index = worker.next_index.exchange(worker.batch.size());
+  for (const Extent& range : get_unfinished_ranges(worker.batch, next_index)) {
+    expired_pages_[range.stream_id].add_range(get_touched_pages(range.offset, range.length));
   }
 }
 
 void PageInvalidator::start_batch() {
-  batch_.clear();
+  while (!expired_pages_.empty() && expired_pages_.begin()->second.get_page_count() == 0) {
+    expired_pages_.erase(expired_pages_.begin());
+  }
+  if (active_worker_ != nullptr || expired_pages_.empty()) {
+    starvation_time_ = kNever;
+    return;
+  }
+  const auto idle_worker = std::ranges::find_if(workers_, &HelperThread::is_idle, &Worker::thread);
+  Worker* worker = active_worker_ = idle_worker != workers_.end() ? &*idle_worker : start_worker();
+  starvation_time_ = worker == nullptr ? std::min(starvation_time_, loop_.get_time()) : kNever;
+  if (worker == nullptr) {
+    return;
+  }
+  worker->batch.clear();
+  worker->next_index = 0;
   for (std::uint64_t free_count = kMaxInvalidatedPagesPerBatch;
        free_count > 0 && !expired_pages_.empty();) {
     auto& [inode_id, pages] = *expired_pages_.begin();
@@ -54,35 +124,46 @@ void PageInvalidator::start_batch() {
       expired_pages_.erase(expired_pages_.begin());
       continue;
     }
-    batch_.push_back({inode_id, range.first * kPageSize, count * kPageSize});
+    worker->batch.push_back({inode_id, range.first * kPageSize, count * kPageSize});
     pages.remove_range({range.first, range.first + count});
     free_count -= count;
   }
-  if (batch_.empty()) {
-    return;
-  }
-  ++batch_count_;
-  thread_->submit_task(
-      [this] {
-        for (const Extent& range : batch_) {
-          // Fails only if the kernel has dropped the inode or the mount.
-          std::ignore = session_.invalidate_pages(range);
+  worker->thread->submit_task(
+      [this, worker] {
+        for (std::size_t index = 0; (index = worker->next_index++) < worker->batch.size();) {
+          device_.drop_pages(worker->batch[index]);
         }
         return 0;
       },
-      [this](int /*error*/) { start_batch(); });
+      [this, worker](int /*error*/) {
+        active_worker_ = active_worker_ == worker ? nullptr : active_worker_;
+      });
 }
 
-bool PageInvalidator::is_dropping(const Extent& range) const {
-  const auto overlaps_range = [&](const Extent& other) {
-    return other.stream_id == range.stream_id && other.offset < range.offset + range.length &&
-           range.offset < other.offset + other.length;
-  };
-  return std::ranges::any_of(batch_, overlaps_range);
+Time PageInvalidator::poll() {
+  for (const Worker& worker : workers_) {
+    worker.thread->poll();
+  }
+  start_batch();
+  std::size_t idle_count = 0;
+  workers_.remove_if([&](const Worker& worker) {
+    return worker.thread->is_idle() && ++idle_count > kKeptInvalidatorThreadCount;
+  });
+  return starvation_time_ == kNever ? kNever : loop_.get_time() + kMaxStarvationDuration / 4;
 }
 
-bool PageInvalidator::is_blocked_by(const Extent& range) const {
-  return is_dropping(range) && is_thread_blocked(thread_->get_thread_id());
+bool PageInvalidator::is_idle() const {
+  return is_drop_complete() &&
+         std::ranges::all_of(workers_, &HelperThread::is_idle, &Worker::thread);
+}
+
+bool PageInvalidator::is_starved_by(const Extent& range) const {
+  return starvation_time_ != kNever &&
+         loop_.get_time() >= starvation_time_ + kMaxStarvationDuration &&
+         std::ranges::any_of(workers_, [&](const Worker& worker) {
+           return has_overlap(worker.batch, range) &&
+                  is_thread_blocked(worker.thread->get_thread_id());
+         });
 }
 
 }  // namespace ramvol

@@ -3,23 +3,28 @@
 //
 // A drop of the whole file would block at the first page that such a read has locked, and failing
 // that read would raise SIGBUS. So a thread sends a notification for each range that was filled.
+//
+// The kernel can still evict one of those pages, and lock it for a read just before the
+// notification. That thread is then left to wait, and another one drops the remaining pages.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
-#include "fs/file_types.h"
+#include <list>
+
 #include "fs/tree/page_set.h"
-#include "fuse/fuse_session.h"
 #include "fuse/helper_thread.h"
+#include "mount/reader/device_clone.h"
 
 namespace ramvol {
 
 class PageInvalidator {
  public:
-  // `thread` has the descriptor of `session`.
-  PageInvalidator(const FuseSession& session, std::unique_ptr<HelperThread> thread)
-      : session_(session), thread_(std::move(thread)) {}
+  // Each thread keeps `watchdog_descriptor` open, so that the PageWatchdog outlives it.
+  static Result<std::unique_ptr<PageInvalidator>> create(EventLoop& loop, int fuse_descriptor,
+                                                         int watchdog_descriptor);
 
   // The kernel has locked these pages for a read, so none of them is cached.
   void remove_pages(const Extent& range);
@@ -31,29 +36,48 @@ class PageInvalidator {
   void drop_pages();
   // The same for the files that `predicate` selects.
   void drop_pages(absl::FunctionRef<bool(InodeId)> predicate);
-  void poll() { thread_->poll(); }
+  // Returns the files whose drop has begun since the last call, and that have got no page since.
+  absl::btree_set<InodeId> take_emptied_files() { return std::exchange(emptied_ids_, {}); }
+  // Returns when to call again.
+  Time poll();
 
+  // Returns whether the kernel has none of the pages whose drop has begun.
+  [[nodiscard]] bool is_drop_complete() const {
+    return active_worker_ == nullptr && expired_pages_.empty();
+  }
   // Requests must be handled until this returns true; only then may the object be destroyed.
-  [[nodiscard]] bool is_idle() const { return thread_->is_idle(); }
-  // Increases with each task of the thread.
-  [[nodiscard]] std::uint64_t get_batch_count() const { return batch_count_; }
-  // Returns whether the thread is dropping a page of `range`.
-  [[nodiscard]] bool is_dropping(const Extent& range) const;
-  // Returns whether the thread may be waiting for the read of `range`. That happens if the kernel
-  // has evicted a page, and locks it again just before its notification.
-  [[nodiscard]] bool is_blocked_by(const Extent& range) const;
+  [[nodiscard]] bool is_idle() const;
+  // Returns whether the read of `range` must fail, because it may block a thread and the process
+  // limit permits no further one. Otherwise the remaining pages would stay beyond their lease.
+  [[nodiscard]] bool is_starved_by(const Extent& range) const;
+  [[nodiscard]] const DeviceClone& get_device() const { return device_; }
 
  private:
   using PagesByInode = absl::btree_map<InodeId, PageSet>;
 
-  void start_batch();
+  struct Worker {
+    std::vector<Extent> batch;                // Constant while the thread uses it.
+    std::atomic<std::size_t> next_index = 0;  // Of the range after the one that is being dropped.
+    std::unique_ptr<HelperThread> thread;
+  };
 
-  const FuseSession& session_;
+  PageInvalidator(EventLoop& loop, DeviceClone device, int watchdog_descriptor)
+      : loop_(loop), device_(std::move(device)), watchdog_descriptor_(watchdog_descriptor) {}
+
+  // Returns null, and sets errno, at the process limit.
+  Worker* start_worker();
+  void start_batch();
+  void cancel_batch();
+
+  EventLoop& loop_;
+  DeviceClone device_;
+  int watchdog_descriptor_;
   PagesByInode filled_pages_;
   PagesByInode expired_pages_;  // For later batches.
-  std::vector<Extent> batch_;   // Constant while the thread uses it.
-  std::uint64_t batch_count_ = 0;
-  std::unique_ptr<HelperThread> thread_;
+  absl::btree_set<InodeId> emptied_ids_;
+  std::list<Worker> workers_;
+  Worker* active_worker_ = nullptr;  // The batch of any other busy one has been cancelled.
+  Time starvation_time_ = kNever;    // Since when no thread has been available.
 };
 
 }  // namespace ramvol

@@ -5,33 +5,23 @@
 namespace ramvol {
 namespace {
 
-// A caller gets this long to use what the kernel has received just before an expiry.
-constexpr Duration kMinExpiryDelay = 100ms;
-// A read whose data has arrived fails if it cannot get a lease within this time.
-constexpr Duration kLeaseRetryTimeout = 8s;
-// For an lseek() whose FUSE_GETATTR was answered just before an expiry, and which has yet to read
-// the size.
-constexpr Duration kSizeRaiseDelay = 200ms;
-// From the start of an expiry to the time at which the writer stops waiting for this reader.
-constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout;
-// The invalidator's thread holds /dev/fuse, so after SIGKILL nothing would end its wait for a page.
-constexpr Duration kBlockedInvalidationTimeout = 100ms;
 // Between the confirmations of reads that wait for a write to commit.
 constexpr Duration kCommitCheckInterval = 1ms;
-// Such reads delay the next write to their file by at most this. Otherwise a writer that always has
-// one in flight would starve them.
-constexpr Duration kMaxNoticeDelay = 50ms;
+// A read that has waited for a commit delays the next write by this part of its wait, so that its
+// caller gets the page before it is dropped again.
+constexpr int kPageUseDivisor = 16;
+constexpr Duration kMaxPageUseDuration = 20ms;
 
 }  // namespace
 
 void PageReader::read_pages(const Extent& range, FileCallback<Bytes> callback) {
-  if (refuses_reads_) {
+  if (refuses_reads_ || deadlines_.has_timed_out(range.stream_id)) {
     callback(tl::unexpected(EIO));
     return;
   }
   invalidator_.remove_pages(range);
   tree_lease_.add_file(range.stream_id);
-  reads_.emplace(next_read_id_, Read{range, std::move(callback)});
+  reads_.emplace(next_read_id_, Read{range, std::move(callback), deadlines_.read_running_time()});
   watchdog_.add_file(probes_, range.stream_id, [this, read_id = next_read_id_++](bool may_cache) {
     may_cache || file_system_.is_sealed() ? fetch_data(read_id)
                                           : complete_read(read_id, tl::unexpected(EIO));
@@ -44,76 +34,89 @@ void PageReader::fetch_data(std::uint64_t read_id) {
   }
   const auto [inode_id, offset, length] = reads_.at(read_id).range;
   reads_.at(read_id).version = file_system_.get_known_version(inode_id);
-  view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
   prefetcher_.read_file(inode_id, offset, length,
                         std::bind_front(&PageReader::handle_data, this, read_id));
 }
 
 void PageReader::handle_data(std::uint64_t read_id, const FileResult<Bytes>& data) {
   const auto iterator = reads_.find(read_id);
-  if (iterator == reads_.end() || !data) {
-    complete_read(read_id, data);
+  if (iterator == reads_.end()) {
     return;
   }
   Read& read = iterator->second;
-  const auto [inode_id, offset, length] = read.range;
+  const InodeId inode_id = read.range.stream_id;
+  if (!data) {
+    const bool is_outage = data.error() == EIO && !reader_session_.has_session_lease();
+    is_outage ? time_out_file(inode_id) : complete_read(read_id, data);
+    return;
+  }
+  // The file may have changed while a layer was read. The next fetch waits like a read that needs
+  // a commit, so it delays the next write, and has a deadline.
   const Inode* inode = file_system_.get_tree().find_inode(inode_id);
-  if (inode != nullptr && inode->version != read.version &&
-      !file_system_.get_channel().get_layers().empty()) {
-    fetch_data(read_id);  // The file may have changed while a layer was read.
-    return;
-  }
-  read.version = file_system_.get_known_version(inode_id);
-  if (get_time() >= reader_session_.get_session_expiry_time(file_system_.get_known_log_index())) {
+  const bool is_outdated = inode != nullptr && inode->version != read.version &&
+                           !file_system_.get_channel().get_layers().empty();
+  read.version =
+      is_outdated ? std::nullopt : std::optional(file_system_.get_known_version(inode_id));
+  expiry_.check_expiry();
+  if (!is_outdated &&
+      get_time() >= reader_session_.get_session_expiry_time(file_system_.get_known_log_index())) {
     await_lease(read_id, *data);
-    return;
+  } else if (is_outdated || !may_fill_pages(read)) {
+    read.commit_wait_time = std::min(read.commit_wait_time, get_time());
+    read.data.assign(data->begin(), data->end());
+    waiting_read_ids_.push_back(read_id);
+  } else {
+    fill_pages(read_id, *data);
   }
-  if (!may_fill_pages(read)) {
-    await_commit(read_id, *data);
-    return;
+}
+
+void PageReader::fill_pages(std::uint64_t read_id, Bytes data) {
+  Read& read = reads_.at(read_id);
+  const auto [inode_id, offset, length] = read.range;
+  expiry_.schedule_expiry();
+  if (data.size() < length) {
+    expiry_.record_partial_page(inode_id);
   }
-  if (watchdog_.get_file_table().record_page(inode_id)) {
-    record_raised_size(inode_id);
-  }
-  view_.record_page_read(inode_id, file_system_.get_known_version(inode_id));
-  if (data->size() == length || offset + data->size() >= view_.get_max_size(inode_id)) {
+  view_.record_page_version(inode_id, file_system_.get_known_version(inode_id));
+  if (data.size() == length || offset + data.size() >= view_.get_max_size(inode_id)) {
     complete_read(read_id, data);
     return;
   }
   read.file_size = file_system_.get_known_status(inode_id)->size;
-  read.data.assign(data->begin(), data->end());
+  read.data.assign(data.begin(), data.end());
   truncate_file(read_id, inode_id, *read.file_size);
 }
 
 // A page that is filled before the acknowledgement of a notice is dropped again, which delays that.
-// So only a read fills one that is older than the notice, or for which the drop waits.
+// So only a read that is older than the notice fills one.
 bool PageReader::may_fill_pages(const Read& read) const {
   const InodeId inode_id = read.range.stream_id;
-  return invalidator_.is_dropping(read.range) ||
-         (tree_lease_.may_cache_file(inode_id) &&
-          (!tree_lease_.get_unacknowledged_changes().has_data(inode_id) ||
-           read.wait_start_time <= notice_time_));
+  return !expiry_.is_expiring(inode_id) && tree_lease_.may_cache_file(inode_id) &&
+         (!tree_lease_.get_unacknowledged_changes().has_data(inode_id) ||
+          read.commit_wait_time <= notice_time_);
 }
 
-void PageReader::await_commit(std::uint64_t read_id, Bytes data) {
-  Read& read = reads_.at(read_id);
-  read.retry_deadline = std::min(read.retry_deadline, get_time() + kLeaseRetryTimeout);
-  read.wait_start_time = std::min(read.wait_start_time, get_time());
-  read.data.assign(data.begin(), data.end());
-  waiting_read_ids_.push_back(read_id);
+bool PageReader::continue_wait(Read& read) {
+  const Duration now = deadlines_.read_running_time();
+  read.first_wait_time = read.first_wait_time.value_or(now);
+  const bool has_timed_out = now - *read.first_wait_time >= CallDeadlines::kCallTimeout;
+  if (has_timed_out) {
+    time_out_file(read.range.stream_id);
+  }
+  return !has_timed_out;
 }
 
 // Returns when to call again.
 Time PageReader::resume_reads() {
   for (const std::uint64_t read_id : std::exchange(waiting_read_ids_, {})) {
     const auto entry = reads_.find(read_id);
-    if (entry == reads_.end()) {
+    if (entry == reads_.end() || !continue_wait(entry->second)) {
       continue;
     }
     Read& read = entry->second;
     if (!may_fill_pages(read)) {
-      get_time() < read.retry_deadline ? waiting_read_ids_.push_back(read_id)
-                                       : complete_read(read_id, tl::unexpected(EIO));
+      tree_lease_.add_file(read.range.stream_id);  // The lease may have had no space for it.
+      waiting_read_ids_.push_back(read_id);
     } else if (read.version == file_system_.get_known_version(read.range.stream_id)) {
       const std::vector<std::byte> data = std::exchange(read.data, {});
       handle_data(read_id, Bytes(data));
@@ -126,22 +129,29 @@ Time PageReader::resume_reads() {
   }
   if (get_time() >= confirmation_time_) {
     confirmation_time_ = kNever;
-    file_system_.confirm_tree([this](const FileResult<const FileTree*>& /*tree*/) {
+    const auto handle_tree = [this](const FileResult<const FileTree*>& /*tree*/) {
       confirmation_time_ = get_time() + kCommitCheckInterval;
-    });
+    };
+    reader_session_.has_session_lease() ? file_system_.confirm_tree(handle_tree)
+                                        : reader_session_.confirm_by_poll(handle_tree);
   }
   return get_time() + kCommitCheckInterval;
 }
 
+// A writer that always has a write in flight would starve a read, so the next write waits until
+// the read is complete. That is of no use while the read needs a lease, whose record would be
+// behind that write in the log.
+bool PageReader::is_notice_delayed_by(const Read& read) const {
+  return read.file_size ||
+         (read.commit_wait_time <= notice_time_ && reader_session_.has_session_lease() &&
+          tree_lease_.is_file_leased(read.range.stream_id));
+}
+
 bool PageReader::drop_changed_pages(const TreeLease::Changes& changes) {
   notice_time_ = std::min(notice_time_, get_time());
-  const bool awaits_read = std::ranges::any_of(reads_, [&](const auto& entry) {
-    const Read& read = entry.second;
-    return changes.has_data(read.range.stream_id) &&
-           (read.file_size ||
-            (read.wait_start_time <= notice_time_ && get_time() < notice_time_ + kMaxNoticeDelay));
-  });
-  if (awaits_read) {
+  if (get_time() < page_use_end_time_ || std::ranges::any_of(reads_, [&](const auto& entry) {
+        return changes.has_data(entry.second.range.stream_id) && is_notice_delayed_by(entry.second);
+      })) {
     return false;
   }
   // The change to an orphan may be its deletion, after which its pages cannot be read again.
@@ -149,19 +159,26 @@ bool PageReader::drop_changed_pages(const TreeLease::Changes& changes) {
     return changes.has_data(inode_id) &&
            (has_name(file_system_.get_tree(), inode_id) || !file_system_.is_tree_current());
   });
-  notice_time_ = invalidator_.is_idle() ? kNever : notice_time_;
-  return invalidator_.is_idle();
+  record_dropped_pages();
+  notice_time_ = invalidator_.is_drop_complete() ? kNever : notice_time_;
+  return invalidator_.is_drop_complete();
+}
+
+bool PageReader::start_page_drop(InodeId inode_id) {
+  if (get_time() < page_use_end_time_) {
+    return false;
+  }
+  invalidator_.drop_pages([=](InodeId other_id) { return other_id == inode_id; });
+  return true;
 }
 
 // Keeps `data` unless the file has changed, because on a slow link a read can outlast every lease.
 void PageReader::await_lease(std::uint64_t read_id, Bytes data) {
   Read& read = reads_.at(read_id);
-  read.retry_deadline = std::min(read.retry_deadline, get_time() + kLeaseRetryTimeout);
-  if (get_time() >= read.retry_deadline) {
-    complete_read(read_id, tl::unexpected(EIO));
+  const InodeId inode_id = read.range.stream_id;
+  if (!continue_wait(read)) {
     return;
   }
-  const InodeId inode_id = read.range.stream_id;
   reader_session_.get_leased_tree(
       inode_id,
       [=, this, version = file_system_.get_known_version(inode_id),
@@ -179,13 +196,12 @@ void PageReader::truncate_file(std::uint64_t read_id, InodeId inode_id, std::uin
   view_.begin_truncation(inode_id, size);
   view_.begin_truncation(inode_id, size);
   session_.invalidate_attributes(inode_id);  // Voids the replies with a larger size.
-  const auto has_ended = std::make_shared<std::atomic<bool>>(false);
+  const auto has_ended = reads_.at(read_id).has_truncation_ended =
+      std::make_shared<std::atomic<bool>>(false);
   const auto complete_task = [=, this](int error) {
-    *has_ended = true;
-    if (error == 0) {
-      complete_truncated_reads(inode_id, size);
-    } else {
-      complete_read(read_id, tl::unexpected(EIO));
+    cancel_expired_truncations();
+    if (!has_ended->exchange(true)) {
+      end_truncation(read_id, inode_id, size, error);
     }
     view_.end_override(inode_id);
     request_update_(inode_id);
@@ -197,16 +213,36 @@ void PageReader::truncate_file(std::uint64_t read_id, InodeId inode_id, std::uin
       complete_task);
 }
 
-void PageReader::complete_truncated_reads(InodeId inode_id, std::uint64_t kernel_size) {
+void PageReader::end_truncation(std::uint64_t read_id, InodeId inode_id, std::uint64_t kernel_size,
+                                int error) {
+  if (error != 0) {
+    complete_read(read_id, tl::unexpected(EIO));
+    return;
+  }
   absl::erase_if(reads_, [&](const auto& pair) {
     const Read& read = pair.second;
-    const bool is_complete =
-        read.range.stream_id == inode_id && read.file_size && *read.file_size >= kernel_size;
+    const bool is_complete = read.range.stream_id == inode_id && read.file_size >= kernel_size;
     if (is_complete) {
       send_reply(read, Bytes(read.data));
     }
     return is_complete;
   });
+}
+
+// An expiry raises the size again, so such a read starts anew under the next lease.
+void PageReader::cancel_expired_truncations() {
+  expiry_.check_expiry();
+  if (!view_.has_overrides()) {
+    return;
+  }
+  for (auto& [read_id, read] : reads_) {
+    if (read.file_size && view_.is_size_expired(read.range.stream_id)) {
+      *read.has_truncation_ended = true;
+      read.file_size.reset();
+      read.version.reset();
+      waiting_read_ids_.push_back(read_id);
+    }
+  }
 }
 
 void PageReader::complete_read(std::uint64_t read_id, const FileResult<Bytes>& data) {
@@ -218,161 +254,95 @@ void PageReader::complete_read(std::uint64_t read_id, const FileResult<Bytes>& d
 void PageReader::send_reply(const Read& read, const FileResult<Bytes>& data) {
   if (data) {
     invalidator_.add_pages(read.range);
-    schedule_expiry();
+    expiry_.schedule_expiry();
+  }
+  if (const Time now = get_time(); data && notice_time_ != kNever && read.commit_wait_time <= now) {
+    const Duration duration = (now - read.commit_wait_time) / kPageUseDivisor;
+    page_use_end_time_ = now + std::min(duration, kMaxPageUseDuration);
   }
   read.callback(data);
 }
 
-void PageReader::record_size(InodeId inode_id) {
-  if (view_.has_inode(inode_id)) {
-    watchdog_.get_file_table().set_size(inode_id, view_.get_status(inode_id).size);
-  }
-  schedule_expiry();
+void PageReader::fail_reads(absl::FunctionRef<bool(const Read&)> predicate) {
+  absl::erase_if(reads_, [&](const auto& entry) {
+    const bool must_fail = predicate(entry.second);
+    if (must_fail) {
+      send_reply(entry.second, tl::unexpected(EIO));
+    }
+    return must_fail;
+  });
+}
+
+void PageReader::time_out_file(InodeId inode_id) {
+  deadlines_.record_timeout(inode_id);
+  fail_reads([=](const Read& read) { return read.range.stream_id == inode_id; });
 }
 
 void PageReader::remove_file(InodeId inode_id) {
-  if (watchdog_.get_file_table().remove_file(inode_id)) {
-    record_raised_size(inode_id);
-  }
+  expiry_.remove_file(inode_id);
   invalidator_.remove_file(inode_id);
   tree_lease_.remove_file(inode_id);
   watchdog_.remove_file(inode_id);
 }
 
-// The watchdog has done what an expiry does.
-void PageReader::record_raised_size(InodeId inode_id) {
-  if (view_.has_inode(inode_id)) {
-    const bool has_override = view_.begin_expiry(inode_id);
-    view_.record_raised_size(inode_id);
-    if (has_override) {
-      view_.end_override(inode_id);
-    }
-  }
-}
-
-void PageReader::schedule_expiry() {
-  if (expiry_time_ == kNever) {
-    expiry_time_ = std::max(reader_session_.get_expiry_time(file_system_.get_known_log_index()),
-                            get_time() + kMinExpiryDelay);
-    if (invalidator_.is_idle()) {
-      publish_expiry_time();
-    }
-  }
-}
-
-// An expiry is complete once the sizes are raised.
-void PageReader::publish_expiry_time() {
-  watchdog_.set_expiry_time(expiry_time_);
-  if (!expiring_ids_.empty()) {
+// The read of a truncation has recorded its page, but has not filled it yet.
+void PageReader::record_dropped_pages() {
+  if (!invalidator_.is_drop_complete()) {
     return;
   }
-  watchdog_.set_size_expiry_time(expiry_time_);
-  if (lease_observer_) {
-    notify_lease_observer();
+  for (const InodeId inode_id : invalidator_.take_emptied_files()) {
+    if (std::ranges::none_of(reads_, [=](const auto& entry) {
+          return entry.second.range.stream_id == inode_id && entry.second.file_size;
+        })) {
+      expiry_.record_dropped_pages(inode_id);
+      view_.record_dropped_pages(inode_id);
+    }
   }
 }
 
-// An expiry does not correct the answer of FIONREAD. So after a pause, the observer gets a new time
-// only once the kernel is current, or the volume has been unreachable for kLeaseRetryTimeout.
-void PageReader::notify_lease_observer() {
-  const Time now = get_time();
-  const LogIndex index = reader_session_.get_current_index();
-  const bool has_expired = now >= observed_expiry_time_;
-  const bool has_lease = now < reader_session_.get_expiry_time(index);
-  if (has_expired && !has_lease) {
-    lease_retry_deadline_ = std::min(lease_retry_deadline_, now + kLeaseRetryTimeout);
-    if (now < lease_retry_deadline_) {
-      return;
+// Makes space in a lease that may not cover the whole volume. It keeps the files of the oldest
+// reads, so that those complete.
+void PageReader::release_idle_files() {
+  absl::flat_hash_set<InodeId> kept_ids;
+  for (const auto& [read_id, read] : reads_) {
+    if (read.file_size || kept_ids.size() < kMaxLeasedStreamCount / 2) {
+      kept_ids.insert(read.range.stream_id);
     }
   }
-  const bool has_missed_write = has_expired && (!has_lease || index != observed_index_);
-  lease_retry_deadline_ = kNever;
-  observed_index_ = index;
-  observed_expiry_time_ = expiry_time_ == kNever ? kNever : expiry_time_ + kLeaseObserverDelay;
-  lease_observer_(observed_expiry_time_, has_missed_write);
+  invalidator_.drop_pages([&](InodeId inode_id) { return !kept_ids.contains(inode_id); });
+  if (!invalidator_.is_drop_complete()) {
+    return;
+  }
+  for (const InodeId inode_id : view_.list_open_files()) {
+    if (!kept_ids.contains(inode_id)) {
+      tree_lease_.remove_file(inode_id);
+    }
+  }
 }
 
 Time PageReader::poll() {
-  invalidator_.poll();
+  const Time invalidator_time = invalidator_.poll();
+  if (invalidator_time != kNever) {
+    fail_reads([this](const Read& read) { return invalidator_.is_starved_by(read.range); });
+  }
+  record_dropped_pages();
+  cancel_expired_truncations();
+  if (tree_lease_.is_full()) {
+    release_idle_files();
+  }
+  while (!reads_.empty() && deadlines_.has_passed(reads_.begin()->second.start_time)) {
+    time_out_file(reads_.begin()->second.range.stream_id);
+  }
   const Time resume_time = resume_reads();
-  return std::min(resume_time, poll_expiry());
-}
-
-Time PageReader::poll_expiry() {
-  for (const InodeId inode_id : watchdog_.get_file_table().take_raised_files()) {
-    record_raised_size(inode_id);
-  }
-  if (is_stopping_) {
-    cancel_expiry();
-  } else if (expiry_time_ != kNever) {
-    expiry_time_ = std::max(expiry_time_,
-                            reader_session_.get_expiry_time(reader_session_.get_current_index()));
-    if (get_time() >= expiry_time_) {
-      expire_files();
-    }
-  }
-  if (!invalidator_.is_idle()) {
-    fail_blocking_reads();
-    return std::min(expiry_time_, block_check_time_);
-  }
-  publish_expiry_time();
-  if (!expiring_ids_.empty() && get_time() < raise_time_) {
-    return std::min(expiry_time_, raise_time_);
-  }
-  // A larger size would expose the zeros at the end of a cached last page. The stored byte is
-  // beyond every earlier size, so no read has locked its page.
-  for (const InodeId inode_id : std::exchange(expiring_ids_, {})) {
-    if (view_.record_raised_size(inode_id)) {
-      std::ignore = session_.store_bytes(inode_id, view_.get_max_size(inode_id) - 1,
-                                         std::array{std::byte{0}});
-    }
-    view_.end_override(inode_id);
-  }
-  publish_expiry_time();
-  return expiry_time_;
-}
-
-void PageReader::expire_files() {
-  expiry_time_ = kNever;
-  for (const InodeId inode_id : view_.list_open_files()) {
-    if (view_.begin_expiry(inode_id)) {
-      raise_time_ = expiring_ids_.empty() ? get_time() + kSizeRaiseDelay : raise_time_;
-      expiring_ids_.push_back(inode_id);
-    }
-  }
-  invalidator_.drop_pages();
-}
-
-// The kernel repeats a failed readahead for the page that a caller needs.
-void PageReader::fail_blocking_reads() {
-  const std::uint64_t batch_count = invalidator_.get_batch_count();
-  if (std::exchange(checked_batch_count_, batch_count) == batch_count) {
-    if (get_time() < block_check_time_) {
-      return;
-    }
-    absl::erase_if(reads_, [this](const auto& entry) {
-      const bool is_blocking = invalidator_.is_blocked_by(entry.second.range);
-      if (is_blocking) {
-        send_reply(entry.second, tl::unexpected(EIO));
-      }
-      return is_blocking;
-    });
-  }
-  block_check_time_ = get_time() + kBlockedInvalidationTimeout;
-}
-
-void PageReader::stop() {
-  is_stopping_ = true;
-  disable_cache();
+  return std::min({invalidator_time, resume_time,
+                   get_time() < page_use_end_time_ ? page_use_end_time_ : kNever});
 }
 
 void PageReader::disable_cache() {
   refuses_reads_ = true;
-  for (const auto& [read_id, read] : std::exchange(reads_, {})) {
-    send_reply(read, tl::unexpected(EIO));
-  }
+  fail_reads([](const Read& /*read*/) { return true; });
   if (!file_system_.is_sealed()) {
-    expire_files();
+    expiry_.expire_files();
   }
 }
 

@@ -1,13 +1,10 @@
 #include "mount/reader/page_watchdog.h"
 
-#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -16,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/socket_pair.h"
+#include "mount/reader/device_clone.h"
 #include "net/boot_clock.h"
 #include "os/message_channel.h"
 
@@ -24,7 +22,6 @@ namespace ramvol {
 struct PageWatchdog::SharedState {
   std::atomic<Time> expiry_time = kNever;
   std::atomic<Time> size_expiry_time = kNever;
-  std::atomic<int> fuse_descriptor = -1;  // In the mount's process.
 };
 
 namespace {
@@ -33,13 +30,15 @@ namespace {
 constexpr Duration kWatchdogDelay = 150ms;
 // A running mount has raised the sizes by then, and the lease lasts 175 ms longer.
 constexpr Duration kWatchdogRaiseDelay = 275ms;
+// If the mount was killed with its cgroup or its descendants, so is the watchdog within this time.
+constexpr Duration kGroupKillDuration = 100ms;
 constexpr int kWatchdogPollIntervalMs = 100;
 // While no file is open. A new expiry is at least 100 ms ahead.
 constexpr int kIdleWatchdogPollIntervalMs = 250;
 constexpr int kWorkerProgressTimeoutMs = 10;
 constexpr int kMaxWatchdogSendCount = 5000;  // One attempt each millisecond.
-// Two sockets, a received file, and the other end of a new socket.
-constexpr std::size_t kWatchdogSpareDescriptorCount = 4;
+// Three sockets, the DeviceClone, a received file, and the other end of a new socket.
+constexpr std::size_t kWatchdogSpareDescriptorCount = 6;
 
 struct WatchedFile {
   FileDescriptor descriptor;
@@ -76,9 +75,10 @@ Value* map_shared_value() {
   return memory == MAP_FAILED ? nullptr : new (memory) Value();
 }
 
-// A drop waits at a page that a paused mount has yet to read. Another worker then continues.
+// A drop waits at a page that a paused mount has yet to read. Another worker then continues. A
+// process that can wait must not keep the connection open, so it resets `device`.
 void drop_watched_pages(const WatchedFiles& files, SharedFileTable& table,
-                        std::atomic<std::size_t>& next_index) {
+                        std::atomic<std::size_t>& next_index, std::optional<DeviceClone>& device) {
   std::vector<const WatchedFiles::value_type*> entries;
   for (const auto& entry : files) {
     entries.push_back(&entry);
@@ -89,6 +89,7 @@ void drop_watched_pages(const WatchedFiles& files, SharedFileTable& table,
     // At the process limit, this process is the only worker.
     if (const pid_t worker_id = std::exchange(previous_index, index) == index ? fork() : 1;
         worker_id <= 0) {
+      device.reset();
       for (std::size_t own_index = 0; (own_index = next_index++) < entries.size();) {
         const WatchedFile& file = entries[own_index]->second;
         table.drop_pages(file.slot_index, entries[own_index]->first, [&] {
@@ -104,30 +105,41 @@ void drop_watched_pages(const WatchedFiles& files, SharedFileTable& table,
   }
 }
 
-// Stores one byte far beyond the end of each file, so no read has locked its page. Taking the
-// descriptor needs the permission to trace the mount.
+// The int of FIONREAD stays the same.
 void raise_file_sizes(const PageWatchdog::SharedState& state, SharedFileTable& table,
-                      pid_t mount_id) {
+                      const DeviceClone& device) {
   const Time expiry_time = state.size_expiry_time;
-  FileDescriptor device;
-  if (const FileDescriptor mount(static_cast<int>(syscall(SYS_pidfd_open, mount_id, 0)));
-      getppid() == mount_id) {
-    device.reset(
-        static_cast<int>(syscall(SYS_pidfd_getfd, mount.get(), state.fuse_descriptor.load(), 0)));
-  }
-  if (!device.is_valid()) {
-    return;
-  }
   table.raise_sizes([&](InodeId inode_id, std::uint64_t size) {
-    // The int of FIONREAD stays the same.
-    fuse_notify_store_out store{.nodeid = inode_id, .offset = size + kMaxFileBytes - 1, .size = 1};
-    fuse_out_header header{.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
-    char byte = 0;
-    const std::array<iovec, 3> parts = {
-        {{&header, sizeof(header)}, {&store, sizeof(store)}, {&byte, 1}}};
     return state.size_expiry_time.load() == expiry_time &&
-           writev(device.get(), parts.data(), parts.size()) > 0;
+           device.raise_size(inode_id, size + kMaxFileBytes);
   });
+}
+
+// Fails the requests of a mount that has ended, until `deadline` or until the peers of `socket`
+// have closed it.
+void fail_requests(const DeviceClone& device, int socket, Time deadline = kNever) {
+  std::array<pollfd, 2> sources = {{{socket}, {device.get_descriptor(), POLLIN}}};
+  while (sources[0].revents == 0 && read_boot_clock() < deadline && device.fail_queued_requests()) {
+    poll(sources.data(), sources.size(), kWorkerProgressTimeoutMs);
+  }
+}
+
+// Reaches also the files of which the watchdog has no descriptor. The worker can wait for a
+// request, and only this process can end that wait. So it starts after kGroupKillDuration.
+void expire_abandoned_files(const SharedFileTable& table, const DeviceClone& device) {
+  fail_requests(device, /*socket=*/-1, read_boot_clock() + kGroupKillDuration);
+  auto sockets = create_socket_pair();
+  if (sockets && fork() == 0) {
+    table.visit_files([&](InodeId inode_id, std::uint64_t size) {
+      device.drop_pages({inode_id, 0, kMaxFileBytes});
+      device.raise_size(inode_id, size + kMaxFileBytes);
+    });
+    _exit(0);
+  }
+  if (sockets) {
+    sockets->second.reset();
+    fail_requests(device, sockets->first.get());
+  }
 }
 
 // Survives the signals to the mount's process group, and keeps none of its files open.
@@ -150,15 +162,16 @@ void isolate_watchdog(int socket) {
 // One process of the chain. It ends if its successor does, so the mount learns of every loss.
 class WatchdogProcess {
  public:
-  // Only the first process has a `mount_id`, and raises sizes.
-  explicit WatchdogProcess(pid_t mount_id) : mount_id_(mount_id) {}
-
   [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state, SharedFileTable& table) {
     Time handled_expiry_time = kNever;
     for (bool is_running = true; is_running && next_file_index_ != nullptr;) {
       is_running = poll_sockets(get_poll_timeout_ms(state.size_expiry_time));
       if (!is_running) {
         successor_.reset();  // It then drops its pages concurrently.
+        if (has_mount_ended_) {
+          outlive_mount(state, table);
+        }
+        device_.reset();
         shutdown(STDIN_FILENO, SHUT_RDWR);
       }
       const Time size_expiry_time = state.size_expiry_time;
@@ -168,16 +181,30 @@ class WatchdogProcess {
           (!is_running || (expiry_time != handled_expiry_time &&
                            read_boot_clock() >= expiry_time + kWatchdogDelay))) {
         handled_expiry_time = expiry_time;
-        drop_watched_pages(files_, table, *next_file_index_);
+        drop_watched_pages(files_, table, *next_file_index_, device_);
       }
-      if (is_raise_due && is_running && mount_id_ != 0) {
-        raise_file_sizes(state, table, mount_id_);
+      if (is_raise_due && device_) {
+        raise_file_sizes(state, table, *device_);
       }
     }
     _exit(0);
   }
 
  private:
+  // Returns in a child that is to drop the pages, or at the process limit. The threads of the mount
+  // can wait for the requests of callers, so those fail until the last thread has ended.
+  void outlive_mount(const PageWatchdog::SharedState& state, const SharedFileTable& table) {
+    if (fork() <= 0) {
+      close(STDIN_FILENO);
+      return;
+    }
+    if (std::min(state.expiry_time.load(), state.size_expiry_time.load()) != kNever) {
+      expire_abandoned_files(table, *device_);
+    }
+    fail_requests(*device_, STDIN_FILENO);
+    _exit(0);
+  }
+
   [[nodiscard]] int get_poll_timeout_ms(Time size_expiry_time) const {
     if (size_expiry_time == kNever) {
       return files_.empty() ? kIdleWatchdogPollIntervalMs : kWatchdogPollIntervalMs;
@@ -189,16 +216,23 @@ class WatchdogProcess {
 
   // These return false if the process must end.
   bool poll_sockets(int timeout_ms) {
-    std::array<pollfd, 2> sockets = {{{STDIN_FILENO, POLLIN}, {successor_.get()}}};
+    std::array<pollfd, 3> sockets = {
+        {{STDIN_FILENO, POLLIN}, {successor_.get()}, {lifetime_socket_.get()}}};
     if (poll(sockets.data(), sockets.size(), timeout_ms) <= 0) {
       return true;
     }
-    if (sockets[1].revents != 0) {
+    has_mount_ended_ = device_ && ((sockets[0].revents | sockets[2].revents) & POLLHUP) != 0;
+    if (has_mount_ended_ || sockets[1].revents != 0) {
       return false;
     }
     std::optional<ReceivedMessage> message = receive_message(STDIN_FILENO, 0);
     if (!message) {
       return (sockets[0].revents & POLLHUP) == 0;
+    }
+    if (message->type == "connection" && message->descriptors.size() == 2) {
+      device_.emplace(std::move(message->descriptors[0]));
+      lifetime_socket_ = std::move(message->descriptors[1]);
+      return true;
     }
     const InodeId inode_id = message->get_number("inode_id");
     if (message->type == "remove") {
@@ -222,7 +256,7 @@ class WatchdogProcess {
       }
       if (child_id == 0) {
         dup2(sockets->second.get(), STDIN_FILENO);
-        *this = WatchdogProcess(/*mount_id=*/0);
+        *this = WatchdogProcess();
         return true;
       }
       successor_ = std::move(sockets->first);
@@ -231,7 +265,9 @@ class WatchdogProcess {
                                     file.slot_index);
   }
 
-  pid_t mount_id_;
+  std::optional<DeviceClone> device_;  // Only the first process has this and the next.
+  FileDescriptor lifetime_socket_;
+  bool has_mount_ended_ = false;
   WatchedFiles files_;
   FileDescriptor successor_;  // Its process holds the files beyond RLIMIT_NOFILE.
   std::atomic<std::size_t>* next_file_index_ = map_shared_value<std::atomic<std::size_t>>();
@@ -252,21 +288,28 @@ Result<std::unique_ptr<PageWatchdog>> PageWatchdog::start() {
   self->shared_state_ = state;
   self->socket_ = std::move(sockets->first);
   self->file_table_ = std::move(*file_table);
-  const pid_t mount_id = getpid();
   self->child_id_ = fork();
   if (self->child_id_ < 0) {
     return make_system_error("fork a reader's watchdog");
   }
   if (self->child_id_ == 0) {
     isolate_watchdog(sockets->second.get());
-    WatchdogProcess(mount_id).watch_mount(*self->shared_state_, *self->file_table_);
+    WatchdogProcess().watch_mount(*self->shared_state_, *self->file_table_);
   }
   return self;
 }
 
+// An unreaped child keeps its id.
+void PageWatchdog::kill_child() const {
+  if (siginfo_t status{};
+      child_id_ > 0 && waitid(P_PID, child_id_, &status, WEXITED | WNOHANG | WNOWAIT) == 0) {
+    kill(child_id_, SIGKILL);
+  }
+}
+
 PageWatchdog::~PageWatchdog() {
   if (child_id_ > 0 && waitpid(child_id_, nullptr, WNOHANG) == 0) {
-    kill(child_id_, SIGKILL);
+    kill_child();
     TEMP_FAILURE_RETRY(waitpid(child_id_, nullptr, 0));
   }
   munmap(shared_state_, sizeof(SharedState));
@@ -320,8 +363,14 @@ void PageWatchdog::set_expiry_time(Time time) { shared_state_->expiry_time = tim
 
 void PageWatchdog::set_size_expiry_time(Time time) { shared_state_->size_expiry_time = time; }
 
-void PageWatchdog::set_fuse_descriptor(int descriptor) {
-  shared_state_->fuse_descriptor = descriptor;
+Result<void> PageWatchdog::share_connection(int fuse_descriptor) {
+  const Result<DeviceClone> device = DeviceClone::create(fuse_descriptor);
+  RAMVOL_RETURN_IF_ERROR(device);
+  auto sockets = create_socket_pair();
+  RAMVOL_RETURN_IF_ERROR(sockets);
+  lifetime_socket_ = std::move(sockets->first);
+  return send_message(socket_.get(), {"connection"},
+                      std::array{device->get_descriptor(), sockets->second.get()});
 }
 
 Time PageWatchdog::poll() {

@@ -1,13 +1,13 @@
-// A child process that drops a reader's cached pages if its mount is killed, or paused beyond the
-// expiry of its lease.
+// A child process that drops a reader's cached pages and raises the sizes of its open files if its
+// mount is killed, or paused beyond the expiry of its lease. See SharedFileTable for the sizes.
 //
-// It holds a descriptor of each file that has pages. A private mmap() of a file with direct_io
-// drops them without a request. A notification would need /dev/fuse, and a process that waits for a
-// page while it holds that device can never be killed. A child whose descriptor table is full
-// passes further files to a child of its own.
+// During a pause, a notification that drops pages could wait for the mount, and a process that
+// waits while it holds /dev/fuse survives SIGKILL. So the child holds a descriptor of each file
+// that has pages: a private mmap() of a file with direct_io drops them without a request. A child
+// whose descriptor table is full passes further files to a child of its own.
 //
-// For a paused mount it also raises the sizes of the open files; see SharedFileTable. That
-// notification waits for no page, and the child borrows the mount's /dev/fuse only for that moment.
+// The first child has a DeviceClone, so the connection outlives a killed mount. It fails all
+// requests until notifications have dropped the pages and raised the sizes, and then ends.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,7 +40,8 @@ class PageWatchdog {
   void set_expiry_time(Time time);
   // The same, but it stays until the mount has also raised the sizes.
   void set_size_expiry_time(Time time);
-  void set_fuse_descriptor(int descriptor);
+  Result<void> share_connection(int fuse_descriptor);
+  void kill_child() const;
   [[nodiscard]] SharedFileTable& get_file_table() const { return *file_table_; }
   // Returns when to call again.
   Time poll();
@@ -57,6 +58,8 @@ class PageWatchdog {
   SharedState* shared_state_ = nullptr;
   std::unique_ptr<SharedFileTable> file_table_;
   FileDescriptor socket_;
+  // No HelperThread has a copy, so it is closed even while those wait for a reply.
+  FileDescriptor lifetime_socket_;
   pid_t child_id_ = -1;
   absl::flat_hash_map<InodeId, File> files_;
   std::deque<InodeId> unsent_removals_;

@@ -48,9 +48,13 @@ void handle_getattr_of_any_thread(fuse_req_t handle, fuse_ino_t inode_id,
     reply_private_directory_status(request, inode_id);
     return;
   }
+  mount.inode_updater->get_expiry().check_expiry();
   if (probe->has_private_entry()) {
     // Applying the reply could wait for a page, whose read waits for this open.
     mount.session->invalidate_attributes(inode_id);
+  } else if (mount.inode_updater->get_view().is_size_expired(inode_id)) {
+    request.reply_error(ESTALE);  // The probe's task is older than the expiry.
+    return;
   }
   reply_probe_status(request, *probe, mount.inode_updater->get_view().get_status(inode_id));
 }

@@ -33,8 +33,12 @@ void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
   request.reply_error(needs_retry ? ESTALE : error);
 }
 
+// The PageInvalidator drops the pages of a changed file. The kernel's own drop would wait for each
+// read of the file, in whichever thread applies the new attributes.
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
-  configure_connection(*connection, /*extra_capabilities=*/0, /*max_background_count=*/UINT16_MAX);
+  configure_connection(*connection, FUSE_CAP_EXPLICIT_INVAL_DATA,
+                       /*max_background_count=*/UINT16_MAX);
+  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
 }
 
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {

@@ -41,12 +41,13 @@ ReaderMount::ReaderMount(const MountContext& context,
   file_system = std::move(loaded_file_system);
 }
 
-// The watchdog outlives the session, so that no page outlives both.
+// stop() has dropped the pages. The watchdog's descriptor would keep the connection open.
 ReaderMount::~ReaderMount() {
   file_system.reset();
   inode_updater.reset();
   probes.reset();
   unwatch_requests();
+  watchdog_->kill_child();
   session.reset();
   loop.unwatch_descriptor(watchdog_->get_descriptor());
 }
@@ -83,16 +84,14 @@ Result<void> ReaderMount::start_serving() {
   RAMVOL_RETURN_IF_ERROR(access);
   probes = std::make_unique<ProbePool>(loop, affinity, std::move(*access));
   RAMVOL_RETURN_IF_ERROR(watch_requests());
-  FileResult<std::unique_ptr<HelperThread>> thread = HelperThread::start_notifier(loop);
-  if (!thread) {
-    errno = thread.error();
-    return make_system_error("start the thread that drops a reader's pages");
-  }
-  watchdog_->set_fuse_descriptor(session->get_descriptor());
+  Result<std::unique_ptr<PageInvalidator>> invalidator =
+      PageInvalidator::create(loop, session->get_descriptor(), watchdog_->get_descriptor());
+  RAMVOL_RETURN_IF_ERROR(invalidator);
+  RAMVOL_RETURN_IF_ERROR(watchdog_->share_connection(session->get_descriptor()));
   probes->share_descriptor(watchdog_->get_descriptor());
   inode_updater = std::make_unique<InodeUpdater>(loop, *file_system, reader_session_, *prefetcher,
-                                                 *session, *probes, *watchdog_, std::move(*thread),
-                                                 options.lease_observer);
+                                                 *session, *probes, *watchdog_,
+                                                 std::move(*invalidator), options.lease_observer);
   RAMVOL_RETURN_IF_ERROR(
       loop.watch_descriptor(watchdog_->get_descriptor(), [this] { handle_watchdog_exit(); }));
   return {};

@@ -71,6 +71,14 @@ bool SharedFileTable::record_page(InodeId inode_id) {
   return index < kSlotCount && replace_state(memory_.slots[index], State::kCached);
 }
 
+void SharedFileTable::record_dropped_pages(InodeId inode_id) {
+  if (const std::size_t index = find_slot_index(inode_id); index < kSlotCount) {
+    for (State expected : {State::kCached, State::kDropping}) {
+      memory_.slots[index].state.compare_exchange_strong(expected, State::kUncached);
+    }
+  }
+}
+
 std::vector<InodeId> SharedFileTable::take_raised_files() {
   std::vector<InodeId> inode_ids;
   if (memory_.has_raised_files && memory_.has_raised_files.exchange(false)) {
@@ -106,6 +114,15 @@ void SharedFileTable::raise_sizes(absl::FunctionRef<bool(InodeId, std::uint64_t 
       const State result = raise(slot.inode_id, slot.size) ? State::kRaised : State::kUncached;
       expected = State::kRaising;
       slot.state.compare_exchange_strong(expected, result);
+    }
+  }
+}
+
+void SharedFileTable::visit_files(
+    absl::FunctionRef<void(InodeId, std::uint64_t size)> visitor) const {
+  for (const Slot& slot : std::span(memory_.slots).first(memory_.slot_count)) {
+    if (slot.state != State::kFree) {
+      visitor(slot.inode_id, slot.size);
     }
   }
 }

@@ -27,9 +27,11 @@ class SharedFileTable {
 
   // For the mount. The first also adds the file.
   void set_size(InodeId inode_id, std::uint64_t size);
-  // These two return whether the size has been raised. The second precedes each reply with a page.
+  // These two return whether the size has been raised. The second precedes each short reply.
   bool remove_file(InodeId inode_id);
   bool record_page(InodeId inode_id);
+  // For a file that has no page of a short reply any more.
+  void record_dropped_pages(InodeId inode_id);
   // Returns the other files whose sizes have been raised since the last call.
   std::vector<InodeId> take_raised_files();
   // Returns the argument for drop_pages().
@@ -37,8 +39,10 @@ class SharedFileTable {
 
   // For the watchdog. `drop` must wait for the reads of the file's pages.
   void drop_pages(std::size_t slot_index, InodeId inode_id, absl::FunctionRef<void()> drop);
-  // Calls `raise` for each file without cached pages that has not been raised.
+  // Calls `raise` for each file without a cached last page that has not been raised.
   void raise_sizes(absl::FunctionRef<bool(InodeId, std::uint64_t size)> raise);
+  // For the watchdog of a mount that has ended.
+  void visit_files(absl::FunctionRef<void(InodeId, std::uint64_t size)> visitor) const;
 
  private:
   // Exceeds the default limit of descriptors of a process. Further files keep their size.

@@ -7,11 +7,13 @@ namespace of the bridge, which no partition cuts off.
 import contextlib
 import itertools
 import secrets
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import psutil
 
+from harness import frame_relay
 from harness.cluster import Cluster
 from harness.programs import RAMVOL_ANCHOR, run_command
 from harness.waiting import wait_until
@@ -147,18 +149,22 @@ class NamespaceCluster(Cluster):
         self.config_path.write_text(self._format_config())
         self.command_prefix = get_entry_prefix(self._bridge)
 
-    def add_client_host(self) -> Cluster:
-        """Return a view whose commands run on a new host without a node."""
-        number = next(self._client_numbers)
-        return self._connect_host(f"client-{number}", f"10.20.0.{number}")
+    def add_client_host(self, delay_seconds: float = 0) -> Cluster:
+        """Return a view whose commands run on a new host without a node.
 
-    def _connect_host(self, name: str, ip_address: str) -> Cluster:
+        Its link delays each direction by `delay_seconds`."""
+        number = next(self._client_numbers)
+        return self._connect_host(f"client-{number}", f"10.20.0.{number}", delay_seconds)
+
+    def _connect_host(self, name: str, ip_address: str, delay_seconds: float = 0) -> Cluster:
         holder = self._create_namespace()
-        run_ip_commands(
-            self._bridge,
-            f"link add {name} type veth peer name uplink netns {holder.pid}",
-            f"link set {name} master switch up",
-        )
+        link_command = f"link add {name} type veth peer name uplink netns {holder.pid}"
+        if delay_seconds:
+            arguments = [frame_relay.__file__, name, "uplink", delay_seconds]
+            _, log_path = self.spawn(*arguments, program=Path(sys.executable))
+            wait_until(lambda: "ready" in log_path.read_text(), "the relay had created its devices")
+            link_command = f"link set uplink netns {holder.pid}"
+        run_ip_commands(self._bridge, link_command, f"link set {name} master switch up")
         run_ip_commands(
             holder,
             f"address add {ip_address}/24 dev uplink",
