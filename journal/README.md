@@ -69,6 +69,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Each change visited every open, unlinked file](bugs/changes-visited-open-orphans.md)
 - [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
 - [The importer, and tar streams](design/import-and-export.md)
+- [The format of an export](design/export-format.md)
 - [The benchmark of whole jobs](measurements/whole-job-benchmark.md)
 - [Fairness between tenants](design/tenant-fairness.md)
 - [Tenants in the root](design/tenants.md)
@@ -183,6 +184,10 @@ One entry for each: how it was found, its cause, its fix and its test.
 
 - [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
+- [An import gave another tree than GNU tar](bugs/import-differed-from-gnu-tar.md)
+- [An import gave a file's group the permissions of its ACL mask](bugs/import-widened-acl.md)
+- [`tar` accepted the stream of a killed export](bugs/killed-export-was-valid.md)
+- [An export changed names that are not UTF-8](bugs/export-changed-names.md)
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
 - [An output with a generated name crashed the root, or outlived a read-only token](bugs/generated-names-from-clients.md)
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)

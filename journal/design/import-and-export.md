@@ -31,7 +31,7 @@ Both grow in proportion to the files. tar needs 2.5 MiB at every size.
 | It takes a header of zeros for the end. Our first remedy, `read_concatenated_archives`, skipped it instead | A member without data was lost, and the next got its long name | Only zeros may follow the end |
 | It escapes the names in `SCHILY.xattr`, and never restores them | `user.a b` became `user.a%20b` | `pax_records.cc` reads and writes these records |
 | It reads the time -1.25 as -0.75 | Times before 1970 differed from GNU tar's | The same |
-| It normalizes names in a UTF-8 locale, and marks them as binary in the C locale | | The import runs in the C locale, and the export in UTF-8 |
+| It normalizes names in a UTF-8 locale, and marks them as binary in the C locale | | The import runs in the C locale. The export [writes its own headers](export-format.md) |
 
 An independent review found the second, third and fourth, which the fuzzer could not: it compares an import with its own export. It did find that the format `{:?}` of fmt 9.1 fails an assertion on a truncated UTF-8 sequence,
 if the linker takes spdlog's copy of it. After that fix it ran 228,000 inputs in 20 minutes without a failure, and 41,000 more with `pax_records.cc`. Debian's libarchive is not instrumented, so the fuzzer has no coverage of it.

@@ -1,8 +1,10 @@
 #include "archive/background_output.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include "archive/tar_writer.h"
 #include "base/error.h"
 #include "base/thread.h"
 
@@ -11,10 +13,15 @@ namespace {
 
 constexpr std::size_t kOutputBufferBytes = 1 * kMiB;
 
-// Another process that shares the descriptor may have made it non-blocking.
+// A signal ends a write to a pipe or a file between two pages, and one to a Unix socket between two
+// of its buffers. Another process that shares the descriptor may have made it non-blocking.
 Result<void> write_all_bytes(int descriptor, Bytes bytes) {
+  struct stat status{};
+  const bool is_socket = fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode);
+  const std::size_t max_length = is_socket ? kTarTruncationUnitBytes : bytes.size();
   while (!bytes.empty()) {
-    if (const ssize_t length = write(descriptor, bytes.data(), bytes.size()); length >= 0) {
+    if (const ssize_t length = write(descriptor, bytes.data(), std::min(bytes.size(), max_length));
+        length >= 0) {
       bytes = bytes.subspan(length);
     } else if (pollfd output{descriptor, POLLOUT}; errno != EAGAIN || poll(&output, 1, -1) < 0) {
       return make_system_error("write the tar stream");
@@ -45,14 +52,16 @@ BackgroundOutput::~BackgroundOutput() {
 
 Result<void> BackgroundOutput::write_bytes(Bytes bytes) {
   filling_buffer_.insert(filling_buffer_.end(), bytes.begin(), bytes.end());
-  return filling_buffer_.size() >= kOutputBufferBytes ? submit_buffer() : Result<void>();
+  return filling_buffer_.size() >= kOutputBufferBytes
+             ? submit_buffer(filling_buffer_.size() % kTarTruncationUnitBytes)
+             : Result<void>();
 }
 
 Result<void> BackgroundOutput::flush_bytes() {
-  return submit_buffer().and_then([this] { return submit_buffer(); });
+  return submit_buffer(0).and_then([this] { return submit_buffer(0); });
 }
 
-Result<void> BackgroundOutput::submit_buffer() {
+Result<void> BackgroundOutput::submit_buffer(std::size_t kept_bytes) {
   wait_until_([this] {
     const std::scoped_lock lock(mutex_);
     return writing_buffer_.empty();
@@ -60,6 +69,9 @@ Result<void> BackgroundOutput::submit_buffer() {
   const std::scoped_lock lock(mutex_);
   RAMVOL_RETURN_IF_ERROR(result_);
   writing_buffer_.swap(filling_buffer_);
+  const Bytes kept_part = Bytes(writing_buffer_).last(kept_bytes);
+  filling_buffer_.assign(kept_part.begin(), kept_part.end());
+  writing_buffer_.resize(writing_buffer_.size() - kept_bytes);
   state_changed_.notify_one();
   return {};
 }

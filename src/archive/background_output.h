@@ -1,5 +1,7 @@
 // Writes to a descriptor on a thread of its own, so that a slow reader of a pipe does not keep the
 // calling thread from renewing its attachment.
+//
+// A process that is killed before flush_bytes() has written a multiple of kTarTruncationUnitBytes.
 #pragma once
 
 #include <condition_variable>
@@ -30,8 +32,8 @@ class BackgroundOutput {
   Result<void> flush_bytes();
 
  private:
-  // Waits until the thread is idle, and gives it filling_buffer_.
-  Result<void> submit_buffer();
+  // Waits until the thread is idle, and gives it all but the last `kept_bytes` of filling_buffer_.
+  Result<void> submit_buffer(std::size_t kept_bytes);
   void write_buffers(int descriptor);
 
   ConditionWaiter wait_until_;

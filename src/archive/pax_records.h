@@ -1,8 +1,7 @@
-// The records of a pax header that libarchive and GNU tar encode differently. This encoding is that
-// of GNU tar and POSIX.
+// The records of a pax header, in the encoding of GNU tar and POSIX.
 //
-// libarchive escapes more bytes of an attribute's name than GNU tar restores, and restores none
-// itself. It also takes the time -1.25 for -1 + 0.25 seconds.
+// libarchive restores no escaped byte of an attribute's name, takes the time -1.25 for -1 + 0.25
+// seconds, reads a damaged number as 0, and ignores global headers.
 #pragma once
 
 #include <string>
@@ -12,28 +11,24 @@
 
 namespace ramvol {
 
-inline constexpr std::size_t kTarBlockBytes = 512;
+// Keys and values. Of two records with one key, the later counts.
+using PaxRecords = std::vector<std::pair<std::string, std::string>>;
 
-// In all functions, `headers` are the blocks of one member that precede its data.
+std::optional<PaxRecords> parse_pax_records(std::string_view text);
+std::optional<std::string_view> find_pax_value(const PaxRecords& records, std::string_view key);
 
-// Sets the extended attributes of `inode`, and its times before 1970. Fails for a bad record.
-Result<void> read_pax_records(std::string_view headers, ImportedInode& inode);
+// Sets the owners, times and extended attributes that `records` have. Fails for a bad value.
+Result<void> apply_pax_records(const PaxRecords& records, ImportedInode& inode);
 
-// `headers` come from libarchive, which was given no extended attribute. Returns them with those
-// of `inode`, with its times before 1970, and with `added_records`.
-std::string add_pax_records(std::string headers, const Inode& inode,
-                            std::string added_records = "");
+// Returns one record of a pax header, with its length.
+std::string format_pax_record(std::string_view key, std::string_view value);
+// Returns the records of the times and extended attributes of `inode`.
+std::string format_inode_records(const Inode& inode);
 
 // Members whose blocks have all become zeros look like the padding after the end marker. So the
 // first member of an export has a comment with the number of members, which other programs ignore.
 std::string format_member_count_record(std::uint64_t member_count);
 // Returns 0 without that record.
-std::uint64_t read_member_count(std::string_view headers);
-
-// Returns one record of a pax header, with its length.
-std::string format_pax_record(std::string_view key, std::string_view value);
-
-// Replaces the checksum of the header block at the start of `headers`.
-void update_header_checksum(std::string& headers);
+std::uint64_t read_member_count(const PaxRecords& records);
 
 }  // namespace ramvol

@@ -228,7 +228,7 @@ class VolumeExport {
     }
     progress_.data_bytes += count_pages(item.extent.length) * kPageSize;
     return writer_.write_data(
-        item.extent.offset, Bytes(**item.read->data).subspan(item.read_offset, item.extent.length));
+        Bytes(**item.read->data).subspan(item.read_offset, item.extent.length));
   }
 
   VolumeChannel& channel_;

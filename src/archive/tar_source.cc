@@ -6,7 +6,9 @@
 
 #include <memory>
 
-#include "archive/pax_records.h"
+#include "archive/acl_permissions.h"
+#include "archive/header_block.h"
+#include "archive/member_headers.h"
 #include "base/error.h"
 
 namespace ramvol {
@@ -35,7 +37,29 @@ Result<std::vector<std::string_view>> split_member_path(std::string_view path) {
   return names;
 }
 
-Result<ImportedInode> convert_member(archive_entry* member, std::string_view headers,
+// A pax record has the exact bytes, and precedence over a long name in any order.
+std::string_view get_member_path(archive_entry* member, const MemberHeaders& headers) {
+  return find_pax_value(headers.records, "GNU.sparse.name")
+      .value_or(find_pax_value(headers.records, "path")
+                    .value_or(get_member_text(archive_entry_pathname(member))));
+}
+
+std::string_view get_member_link(const char* link, const MemberHeaders& headers) {
+  return find_pax_value(headers.records, "linkpath").value_or(get_member_text(link));
+}
+
+std::uint64_t count_sparse_data_bytes(archive_entry* member) {
+  std::uint64_t byte_count = 0;
+  archive_entry_sparse_reset(member);
+  for (la_int64_t offset = 0, length = 0;
+       archive_entry_sparse_next(member, &offset, &length) == ARCHIVE_OK;) {
+    byte_count += length;
+  }
+  return byte_count;
+}
+
+Result<ImportedInode> convert_member(archive_entry* member, const MemberHeaders& headers,
+                                     const PaxRecords& global_records,
                                      const Timestamp& import_time) {
   constexpr dev_t kMaxMajor = (1U << 12U) - 1;
   constexpr dev_t kMaxMinor = (1U << 20U) - 1;
@@ -51,7 +75,8 @@ Result<ImportedInode> convert_member(archive_entry* member, std::string_view hea
   }
   const Timestamp modification_time{archive_entry_mtime(member), archive_entry_mtime_nsec(member)};
   ImportedInode inode{
-      {.size = static_cast<std::uint64_t>(archive_entry_size(member)),
+      {.size = headers.is_sparse ? static_cast<std::uint64_t>(archive_entry_size(member))
+                                 : headers.stored_bytes,
        .access_time = archive_entry_atime_is_set(member) != 0
                           ? Timestamp{archive_entry_atime(member), archive_entry_atime_nsec(member)}
                           : modification_time,
@@ -59,15 +84,19 @@ Result<ImportedInode> convert_member(archive_entry* member, std::string_view hea
        .change_time = archive_entry_ctime_is_set(member) != 0
                           ? Timestamp{archive_entry_ctime(member), archive_entry_ctime_nsec(member)}
                           : import_time,
-       .mode = archive_entry_mode(member),
+       .mode = archive_entry_filetype(member) | headers.permissions,
        .uid = static_cast<std::uint32_t>(uid),
        .gid = static_cast<std::uint32_t>(gid),
        .device_number = static_cast<std::uint32_t>(makedev(major_number, minor_number))}};
   if (S_ISLNK(inode.attributes.mode)) {
     inode.attributes.mode |= ACCESSPERMS;
-    inode.link_target = get_member_text(archive_entry_symlink(member));
+    inode.link_target = get_member_link(archive_entry_symlink(member), headers);
+  } else if (S_ISREG(inode.attributes.mode) && get_member_path(member, headers).ends_with('/')) {
+    inode.attributes.mode = S_IFDIR | headers.permissions;
   }
-  RAMVOL_RETURN_IF_ERROR(read_pax_records(headers, inode));
+  RAMVOL_RETURN_IF_ERROR(apply_pax_records(global_records, inode));
+  RAMVOL_RETURN_IF_ERROR(apply_pax_records(headers.records, inode));
+  RAMVOL_RETURN_IF_ERROR(restrict_mode_to_acl(member, inode));
   return inode;
 }
 
@@ -90,10 +119,11 @@ class TarReader {
       if (status != ARCHIVE_OK && !is_encoding_warning(status)) {
         return make_archive_error("the tar stream has a truncated or damaged header");
       }
+      RAMVOL_RETURN_IF_ERROR(parse_headers());
       if (++member_count == 1) {
-        declared_count = read_member_count(get_headers());
+        declared_count = read_member_count(headers_.records);
       }
-      const std::string_view path = get_member_text(archive_entry_pathname(member));
+      const std::string_view path = get_member_path(member, headers_);
       if (const Result<void> result = import_member(member, path); !result) {
         return make_error(result.error().code, "cannot import member={}: {}", quote_name(path),
                           result.error().message);
@@ -101,7 +131,13 @@ class TarReader {
       if (archive_read_data_skip(archive_.get()) != ARCHIVE_OK) {
         return make_archive_error("the tar stream is truncated");
       }
+      if (get_consumed_bytes() != get_member_end_offset()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "cannot import member={}: its size contradicts its type or sparse map",
+                          quote_name(path));
+      }
     }
+    RAMVOL_RETURN_IF_ERROR(parse_headers());  // A label or a global header needs no member.
     RAMVOL_RETURN_IF_ERROR(check_end_marker());
     if (member_count < declared_count) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -152,16 +188,31 @@ class TarReader {
     return status;
   }
 
-  // Valid from read_header() until the member's data is read.
-  [[nodiscard]] std::string_view get_headers() const {
+  // Must follow read_header(), before the member's data is read.
+  Result<void> parse_headers() {
     const std::uint64_t offset = archive_read_header_position(archive_.get());
-    return std::string_view(window_).substr(offset - window_offset_, get_consumed_bytes() - offset);
+    Result<MemberHeaders> headers = parse_member_headers(
+        std::string_view(window_).substr(offset - window_offset_, get_consumed_bytes() - offset));
+    if (!headers) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tar stream has an unsupported or damaged header at offset={}: {}",
+                        offset, headers.error().message);
+    }
+    headers_ = std::move(*headers);
+    if (headers_.global_records) {
+      global_records_ = std::move(*headers_.global_records);
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::uint64_t get_member_end_offset() const {
+    return archive_read_header_position(archive_.get()) + headers_.total_bytes;
   }
 
   // libarchive takes the end of the input for the end of the stream, and so any header that was
   // overwritten with zeros.
   Result<void> check_end_marker() {
-    const std::uint64_t offset = archive_read_header_position(archive_.get());
+    const std::uint64_t offset = get_member_end_offset();
     for (bool has_input = true; has_input && nonzero_end_offset_ <= offset;) {
       const Result<std::string_view> input = read_input(window_offset_ + window_.size());
       RAMVOL_RETURN_IF_ERROR(input);
@@ -172,7 +223,7 @@ class TarReader {
                         "the tar stream has a damaged header at offset={}, or data after its end",
                         offset);
     }
-    if (window_offset_ - offset < 2 * kTarBlockBytes) {
+    if (window_offset_ < offset + 2 * kTarBlockBytes) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the tar stream is truncated: it has no end marker at offset={}", offset);
     }
@@ -223,7 +274,7 @@ class TarReader {
   }
 
   Result<InodeId> find_link_target(archive_entry* member) {
-    const std::string_view path = archive_entry_hardlink(member);
+    const std::string_view path = get_member_link(archive_entry_hardlink(member), headers_);
     const Result<std::vector<std::string_view>> names = split_member_path(path);
     RAMVOL_RETURN_IF_ERROR(names);
     const Inode* inode = &builder_.get_tree().get_inode(kRootInodeId);
@@ -239,8 +290,11 @@ class TarReader {
     return inode->get_id();
   }
 
-  // A sparse map is part of the untrusted input. Pages that two of its blocks share are merged.
-  Result<void> import_data(InodeId inode_id) {
+  // A sparse map is part of the untrusted input. Pages that two of its regions share are merged.
+  // GNU tar expects each region at the start of a block, and libarchive right after the last one.
+  Result<void> import_data(archive_entry* member, InodeId inode_id) {
+    std::uint64_t data_bytes = 0;
+    la_int64_t end_offset = 0;
     const void* block = nullptr;
     std::size_t length = 0;
     la_int64_t offset = 0;
@@ -249,15 +303,28 @@ class TarReader {
       if (status != ARCHIVE_OK) {
         return make_archive_error("its data is truncated or damaged");
       }
+      if (offset != end_offset &&
+          (!headers_.is_sparse || offset < end_offset || data_bytes % kTarBlockBytes != 0)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "its sparse map is unsupported or damaged at offset={}", offset);
+      }
       RAMVOL_RETURN_IF_ERROR(builder_.write_data(
           inode_id, offset, Bytes(static_cast<const std::byte*>(block), length)));
+      data_bytes += length;
+      end_offset = offset + static_cast<la_int64_t>(length);
+    }
+    if (const std::uint64_t expected_bytes =
+            headers_.is_sparse ? count_sparse_data_bytes(member) : headers_.stored_bytes;
+        data_bytes < expected_bytes) {
+      return make_error(ErrorCode::kInvalidArgument, "it has {} of its {} bytes of data",
+                        data_bytes, expected_bytes);
     }
     return {};
   }
 
   Result<InodeId> create_member_inode(archive_entry* member, const Inode* existing) {
-    const Result<ImportedInode> inode =
-        convert_member(member, get_headers(), default_directory_.attributes.change_time);
+    const Result<ImportedInode> inode = convert_member(member, headers_, global_records_,
+                                                       default_directory_.attributes.change_time);
     RAMVOL_RETURN_IF_ERROR(inode);
     if (existing != nullptr && existing->directory && S_ISDIR(inode->attributes.mode)) {
       return builder_.update_inode(existing->get_id(), *inode).map([&] {
@@ -288,8 +355,9 @@ class TarReader {
       RAMVOL_RETURN_IF_ERROR(builder_.remove_entry((*parent)->get_id(), names->back()));
     }
     RAMVOL_RETURN_IF_ERROR(builder_.add_entry((*parent)->get_id(), names->back(), *inode_id));
-    return !is_link && archive_entry_filetype(member) == AE_IFREG ? import_data(*inode_id)
-                                                                  : Result<void>();
+    return !is_link && builder_.get_tree().get_inode(*inode_id).is_regular_file()
+               ? import_data(member, *inode_id)
+               : Result<void>();
   }
 
   const TarSource::InputReader& read_input_;
@@ -301,6 +369,8 @@ class TarReader {
   std::uint64_t window_offset_ = 0;
   std::optional<std::uint64_t> header_offset_ = 0;  // Set while headers are read.
   std::uint64_t nonzero_end_offset_ = 0;            // Only zeros have followed it.
+  MemberHeaders headers_;                           // Of the current member.
+  PaxRecords global_records_;
   std::optional<Error> input_error_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{archive_read_new(), archive_read_free};
 };

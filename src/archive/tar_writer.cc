@@ -1,89 +1,116 @@
 #include "archive/tar_writer.h"
 
-#include <archive.h>
-#include <archive_entry.h>
+#include <sys/sysmacros.h>
+#include <tar.h>
 
+#include "archive/header_block.h"
 #include "archive/pax_records.h"
 #include "base/error.h"
 
 namespace ramvol {
 namespace {
 
-void set_member_attributes(archive_entry* member, const InodeAttributes& attributes) {
-  archive_entry_set_mode(member, attributes.mode);
-  archive_entry_set_uid(member, attributes.uid);
-  archive_entry_set_gid(member, attributes.gid);
-  archive_entry_set_atime(member, attributes.access_time.seconds,
-                          attributes.access_time.nanoseconds);
-  archive_entry_set_mtime(member, attributes.modification_time.seconds,
-                          attributes.modification_time.nanoseconds);
-  archive_entry_set_ctime(member, attributes.change_time.seconds,
-                          attributes.change_time.nanoseconds);
-  archive_entry_set_rdev(member, attributes.device_number);
+constexpr std::size_t kSparseNumberBytes = 12;
+
+struct DataRegion {
+  std::uint64_t offset;
+  std::uint64_t length;
+};
+
+// A file that ends with a hole has a last region without data.
+std::vector<DataRegion> list_data_regions(const Inode& inode) {
+  const std::uint64_t size = inode.attributes.size;
+  std::vector<DataRegion> regions;
+  std::uint64_t end = 0;
+  inode.pages.visit_ranges({0, count_pages(size)}, [&](const StoredRange& range) {
+    if (regions.empty() || range.first * kPageSize != end) {
+      regions.push_back({range.first * kPageSize, 0});
+    }
+    end = std::min(range.end * kPageSize, size);
+    regions.back().length = end - regions.back().offset;
+  });
+  if (end < size) {
+    regions.push_back({size, 0});
+  }
+  return regions;
 }
 
-// libarchive drops a map that covers the whole file. Its last element has no data, so that a file
-// of one hole has a map too.
-void set_member_size(archive_entry* member, const Inode& inode) {
-  const std::uint64_t size = inode.attributes.size;
-  archive_entry_set_size(member, static_cast<la_int64_t>(size));
-  inode.pages.visit_ranges({0, count_pages(size)}, [&](const StoredRange& range) {
-    const std::uint64_t offset = range.first * kPageSize;
-    archive_entry_sparse_add_entry(
-        member, static_cast<la_int64_t>(offset),
-        static_cast<la_int64_t>(std::min(range.end * kPageSize, size) - offset));
-  });
-  if (size > 0 && !inode.pages.contains(count_pages(size) - 1)) {
-    archive_entry_sparse_add_entry(member, static_cast<la_int64_t>(size), 0);
+char get_member_type(std::uint32_t mode) {
+  switch (mode & S_IFMT) {
+    case S_IFDIR:
+      return DIRTYPE;
+    case S_IFLNK:
+      return SYMTYPE;
+    case S_IFCHR:
+      return CHRTYPE;
+    case S_IFBLK:
+      return BLKTYPE;
+    case S_IFIFO:
+      return FIFOTYPE;
+    default:
+      return REGTYPE;
   }
+}
+
+// The block still needs its checksum.
+std::string make_header_block(char type, std::string_view name, std::uint64_t size,
+                              const InodeAttributes& attributes) {
+  std::string block(kTarBlockBytes, '\0');
+  block[tar_field::kType.offset] = type;
+  set_tar_text(block, tar_field::kName, name);
+  set_tar_text(block, tar_field::kMagic, type == kSparseFileType ? kGnuTarMagic : kPosixTarMagic);
+  set_tar_number(block, tar_field::kSize, static_cast<std::int64_t>(size));
+  set_tar_number(block, tar_field::kMode, attributes.mode & ALLPERMS);
+  set_tar_number(block, tar_field::kUid, attributes.uid);
+  set_tar_number(block, tar_field::kGid, attributes.gid);
+  set_tar_number(block, tar_field::kModificationTime, attributes.modification_time.seconds);
+  set_tar_number(block, tar_field::kDeviceMajor, major(attributes.device_number));
+  set_tar_number(block, tar_field::kDeviceMinor, minor(attributes.device_number));
+  return block;
+}
+
+// Fills the map of a header block, and appends the blocks that continue it.
+void add_sparse_map(std::string& blocks, const std::vector<DataRegion>& regions) {
+  std::size_t offset = tar_field::kSparseMap.offset;
+  std::size_t end = offset + tar_field::kSparseMap.length;
+  for (const DataRegion& region : regions) {
+    if (offset == end) {
+      blocks[end] = 1;
+      offset = blocks.size();
+      end = offset + tar_field::kContinuedSparseMap.length;
+      blocks.append(kTarBlockBytes, '\0');
+    }
+    for (const std::uint64_t number : {region.offset, region.length}) {
+      set_tar_number(blocks, {offset, kSparseNumberBytes}, static_cast<std::int64_t>(number));
+      offset += kSparseNumberBytes;
+    }
+  }
+}
+
+// Returns a header that describes the next member, with its data.
+std::string format_extension(char type, std::string_view data) {
+  std::string blocks = make_header_block(
+      type, type == kPaxHeaderType ? "././@PaxHeader" : "././@LongLink", data.size(), {});
+  update_header_checksum(blocks);
+  blocks.append(data).resize(round_up_to_tar_blocks(blocks.size()));
+  return blocks;
+}
+
+// It fills one block, because Python accepts a stream that ends within a record.
+std::string format_padding_record() {
+  constexpr std::size_t kValueBytes = kTarBlockBytes - std::string_view("512 comment=\n").size();
+  return format_pax_record("comment", std::string(kValueBytes, ' '));
+}
+
+// `lengths` are the distances from `offset` to the next header, and from there to each further one.
+bool has_header_at_truncation_unit(std::uint64_t offset, std::span<const std::uint64_t> lengths) {
+  return std::ranges::any_of(lengths, [&offset](std::uint64_t length) {
+    offset += length;
+    return offset % kTarTruncationUnitBytes == 0;
+  });
 }
 
 }  // namespace
-
-// The output has no blocking, so that it has all that precedes an abort.
-TarWriter::TarWriter(OutputWriter write_output)
-    : write_output_(std::move(write_output)),
-      utf8_locale_(newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr)),
-      archive_(archive_write_new(), archive_write_free) {
-  const auto write_block = [](archive*, void* argument, const void* block,
-                              std::size_t length) -> la_ssize_t {
-    auto& self = *static_cast<TarWriter*>(argument);
-    if (self.headers_) {
-      self.headers_->append(static_cast<const char*>(block), length);
-    } else if (!self.output_error_) {
-      if (const auto result = self.write_output_({static_cast<const std::byte*>(block), length});
-          !result) {
-        self.output_error_ = result.error();
-      }
-    }
-    return self.output_error_ ? -1 : static_cast<la_ssize_t>(length);
-  };
-  archive_write_set_format_pax(archive_.get());
-  archive_write_set_bytes_per_block(archive_.get(), 0);
-  archive_write_open(archive_.get(), this, nullptr, write_block, nullptr);
-}
-
-// Otherwise libarchive would complete the stream.
-TarWriter::~TarWriter() {
-  output_error_ = Error{ErrorCode::kSystem};
-  archive_.reset();
-  if (utf8_locale_ != nullptr) {
-    freelocale(utf8_locale_);
-  }
-}
-
-// The only warning is for a name that is not UTF-8, whose bytes are then written as they are.
-Result<void> TarWriter::check_status(std::int64_t status) {
-  if (output_error_) {
-    return tl::unexpected(*output_error_);
-  }
-  if (status < ARCHIVE_WARN) {
-    const char* message = archive_error_string(archive_.get());
-    return make_error(ErrorCode::kSystem, "cannot write the tar stream: {}",
-                      message != nullptr ? message : "libarchive gives no cause");
-  }
-  return {};
-}
 
 void TarWriter::declare_member_count(std::uint64_t member_count) {
   added_records_ = format_member_count_record(member_count);
@@ -91,64 +118,64 @@ void TarWriter::declare_member_count(std::uint64_t member_count) {
 
 Result<void> TarWriter::write_header(const std::string& path, const Inode& inode,
                                      const std::string& link_path) {
-  RAMVOL_RETURN_IF_ERROR(skip_to_offset(member_size_));
-  RAMVOL_RETURN_IF_ERROR(check_status(archive_write_finish_entry(archive_.get())));
-  const std::unique_ptr<archive_entry, void (*)(archive_entry*)> member(archive_entry_new(),
-                                                                        archive_entry_free);
-  archive_entry_copy_pathname(member.get(), path.c_str());
-  set_member_attributes(member.get(), inode.attributes);
-  if (!link_path.empty()) {
-    archive_entry_copy_hardlink(member.get(), link_path.c_str());
-  } else {
-    if (inode.is_regular_file()) {
-      set_member_size(member.get(), inode);
-    } else if (S_ISLNK(inode.attributes.mode)) {
-      archive_entry_copy_symlink(member.get(), inode.link_target->c_str());
-    }
+  const InodeAttributes& attributes = inode.attributes;
+  const char type = link_path.empty() ? get_member_type(attributes.mode) : LNKTYPE;
+  const std::string name = type == DIRTYPE ? path + '/' : path;
+  const std::string link_name(type == LNKTYPE ? link_path : inode.get_link_target());
+  const auto regions = type == REGTYPE ? list_data_regions(inode) : std::vector<DataRegion>();
+  for (const DataRegion& region : regions) {
+    missing_data_bytes_ += region.length;
   }
-  member_offset_ = 0;
-  member_size_ = archive_entry_size(member.get());
-  missing_page_count_ = inode.pages.count_present({0, count_pages(member_size_)});
-  // In the C locale, every name that is not ASCII would get a keyword that GNU tar warns of.
-  const locale_t previous_locale = uselocale(utf8_locale_);
-  headers_.emplace();
-  const int status = archive_write_header(archive_.get(), member.get());
-  uselocale(previous_locale);
-  std::string headers = *std::exchange(headers_, std::nullopt);
-  RAMVOL_RETURN_IF_ERROR(check_status(status));
-  return write_output_(
-      to_bytes(add_pax_records(std::move(headers), inode, std::exchange(added_records_, ""))));
+  const bool is_sparse = type == REGTYPE && missing_data_bytes_ < attributes.size;
+
+  std::string member =
+      make_header_block(is_sparse ? kSparseFileType : type, name, missing_data_bytes_, attributes);
+  set_tar_text(member, tar_field::kLinkName, link_name);
+  if (is_sparse) {
+    set_tar_number(member, tar_field::kSparseFileSize, static_cast<std::int64_t>(attributes.size));
+    add_sparse_map(member, regions);
+  }
+  update_header_checksum(member);
+  const std::string long_link = link_name.size() > tar_field::kLinkName.length
+                                    ? format_extension(kLongLinkType, link_name + '\0')
+                                    : "";
+  const std::string long_name =
+      name.size() > tar_field::kName.length ? format_extension(kLongNameType, name + '\0') : "";
+
+  std::string records = std::exchange(added_records_, "") + format_inode_records(inode);
+  while (has_header_at_truncation_unit(
+      stream_bytes_,
+      std::array<std::uint64_t, 4>{kTarBlockBytes + round_up_to_tar_blocks(records.size()),
+                                   long_link.size(), long_name.size(),
+                                   member.size() + round_up_to_tar_blocks(missing_data_bytes_)})) {
+    records.insert(0, format_padding_record());
+  }
+  return write_bytes(
+      to_bytes(format_extension(kPaxHeaderType, records) + long_link + long_name + member));
 }
 
-// libarchive expects the bytes of a hole too, and drops them.
-Result<void> TarWriter::skip_to_offset(std::uint64_t offset) {
-  static const std::vector<std::byte> kZeros(1 * kMiB);
-  while (member_offset_ < offset) {
-    const std::size_t length = std::min(offset - member_offset_, kZeros.size());
-    RAMVOL_RETURN_IF_ERROR(check_status(archive_write_data(archive_.get(), kZeros.data(), length)));
-    member_offset_ += length;
-  }
-  return {};
+Result<void> TarWriter::write_bytes(Bytes bytes) {
+  stream_bytes_ += bytes.size();
+  return write_output_(bytes);
 }
 
-Result<void> TarWriter::write_data(std::uint64_t offset, Bytes data) {
-  RAMVOL_RETURN_IF_ERROR(skip_to_offset(offset));
-  member_offset_ += data.size();
-  missing_page_count_ -= count_pages(data.size());
-  return check_status(archive_write_data(archive_.get(), data.data(), data.size()));
+Result<void> TarWriter::write_data(Bytes data) {
+  missing_data_bytes_ -= data.size();
+  RAMVOL_RETURN_IF_ERROR(write_bytes(data));
+  const std::uint64_t padding_bytes = round_up_to_tar_blocks(stream_bytes_) - stream_bytes_;
+  return write_bytes(to_bytes(std::string(padding_bytes, '\0')));
 }
 
 Result<void> TarWriter::finish_stream() {
-  RAMVOL_RETURN_IF_ERROR(skip_to_offset(member_size_));
-  return check_status(archive_write_close(archive_.get()));
+  return write_bytes(to_bytes(std::string(2 * kTarBlockBytes, '\0')));
 }
 
 // A member whose data is incomplete fails by itself. After a complete one follows an invalid
-// header.
+// header, which Python notices only after an extended one.
 void TarWriter::abort_stream() {
-  if (missing_page_count_ == 0 && skip_to_offset(member_size_) &&
-      archive_write_finish_entry(archive_.get()) == ARCHIVE_OK) {
-    std::ignore = write_output_(to_bytes(std::string(kTarBlockBytes, '!')));
+  if (missing_data_bytes_ == 0) {
+    std::ignore = write_bytes(to_bytes(format_extension(kPaxHeaderType, format_padding_record()) +
+                                       std::string(kTarBlockBytes, '!')));
   }
 }
 

@@ -1,4 +1,5 @@
 // The program behind `ramvol volume import`, `volume export`, `cache import` and `cache export`.
+#include <fcntl.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -114,6 +115,10 @@ Result<void> run_import(CommandContext& context, std::string_view noun, const ch
   if (isatty(STDIN_FILENO) != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "stdin is a terminal; redirect it from a tar stream");
+  }
+  if ((fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stdin is not open for reading; redirect it from a tar stream");
   }
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);

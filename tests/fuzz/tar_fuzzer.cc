@@ -8,8 +8,6 @@ namespace ramvol {
 namespace {
 
 constexpr std::uint64_t kVolumeBytes = 512 * kKiB;
-// An export takes time in proportion to the size of a sparse file.
-constexpr std::uint64_t kMaxExportedFileBytes = 1 * kGiB;
 
 std::string read_path(FuzzReader& reader) {
   constexpr std::array kParts = {"a", "b", "/", "/", ".", "..", "\xff", "\xc3\xa9"};
@@ -91,13 +89,12 @@ std::string read_member(FuzzReader& reader) {
   return member;
 }
 
-std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t& max_size) {
+std::string describe_tree(TestMount& mount, InodeId directory_id) {
   std::map<std::string, std::string> descriptions;
   for (const auto& [name, status, cookie] : mount.list(directory_id)) {
     if (S_ISSOCK(status.mode)) {
       continue;
     }
-    max_size = std::max(max_size, status.size);
     std::string& text = descriptions[name] =
         fmt::format("{:o} {} {} {} {} {} {} {} {} {}", status.mode, status.uid, status.gid,
                     status.size, status.link_count, status.page_count, status.device_number,
@@ -107,7 +104,7 @@ std::string describe_tree(TestMount& mount, InodeId directory_id, std::uint64_t&
       text += fmt::format("{}={}", key, value);
     }
     if (S_ISDIR(status.mode)) {
-      text += describe_tree(mount, status.inode_id, max_size);
+      text += describe_tree(mount, status.inode_id);
     } else if (S_ISREG(status.mode)) {
       text +=
           mount.read(status.inode_id, status.size - std::min(status.size, 4 * kPageSize)).value();
@@ -133,18 +130,17 @@ void fuzz_input(Bytes input) {
   const Result<void> result = import_stream(volume, stream.append(suffix) + get_end_marker());
   TestMount writer(volume, /*is_writer=*/true);
   RAMVOL_CHECK(writer.load_result);
-  std::uint64_t max_size = 0;
-  const std::string description = describe_tree(writer, kRootInodeId, max_size);
+  const std::string description = describe_tree(writer, kRootInodeId);
   RAMVOL_CHECK(result || description.empty());
   volume.run_until_idle();
-  if (result && max_size <= kMaxExportedFileBytes) {
+  if (result) {
     std::string exported_stream;
     RAMVOL_CHECK(export_stream(volume, exported_stream));
     MemoryVolume copy(2 * kVolumeBytes);
     const Result<void> copy_result = import_stream(copy, exported_stream);
     RAMVOL_CHECK(copy_result, "{}", copy_result.error().message);
     TestMount copy_reader(copy, /*is_writer=*/false);
-    const std::string copy_description = describe_tree(copy_reader, kRootInodeId, max_size);
+    const std::string copy_description = describe_tree(copy_reader, kRootInodeId);
     RAMVOL_CHECK(copy_description == description, "{} differs from {}",
                  quote_name(copy_description), quote_name(description));
   }

@@ -153,6 +153,75 @@ TEST(TarSource, ImportsAVeryDeepPath) {
   EXPECT_EQ(reader.file_system.get_tree().get_named_size().inode_count, 50'002);
 }
 
+std::string replace_field(std::string member, std::size_t offset, std::string_view text) {
+  update_header_checksum(member.replace(offset, text.size(), text));
+  return member;
+}
+
+std::string make_global_header(std::string_view key, std::string_view value) {
+  return make_member('g', "global", format_pax_record(key, value));
+}
+
+TEST(TarSource, AppliesTheLastGlobalHeaderUnlessAMemberOverridesIt) {
+  MemoryVolume volume(kVolumeBytes);
+  ASSERT_TRUE(import_stream(volume, make_global_header("uid", "7") + make_member('0', "a") +
+                                        make_pax_header({{"uid", "8"}}) + make_member('0', "b") +
+                                        make_member('0', "c") + make_global_header("mtime", "9.5") +
+                                        make_member('0', "d") + get_end_marker()));
+  TestMount reader(volume, /*is_writer=*/false);
+  for (const auto& [name, expected_uid] : {std::pair{"a", 7}, {"b", 8}, {"c", 7}, {"d", 0}}) {
+    EXPECT_EQ(reader.look_up(name)->uid, expected_uid) << name;
+  }
+  EXPECT_EQ(reader.look_up("d")->modification_time, (Timestamp{9, 500'000'000}));
+}
+
+TEST(TarSource, AcceptsALabelOrAGlobalHeaderWithoutAMember) {
+  for (const std::string& header : {make_member('V', "label"), make_global_header("comment", "")}) {
+    EXPECT_EQ(import_and_read(header), TreeContents());
+    EXPECT_EQ(import_and_read(make_member('0', "a") + header), (TreeContents{{"/a", ""}}));
+    expect_refusal(header, "no end marker");
+  }
+}
+
+TEST(TarSource, ReadsNamesAndSizesAsGnuTarDoes) {
+  const std::string file = make_member('0', "file", "data");
+  const std::string gnu_file = replace_field(file, tar_field::kMagic.offset, kGnuTarMagic);
+  for (const std::string& members :
+       {replace_field(gnu_file, tar_field::kSparseFileSize.offset, "7777"),
+        make_pax_header({{"SCHILY.realsize", "99"}}) + file,
+        make_member('L', "long", "other") + make_pax_header({{"path", "file"}}) + file}) {
+    EXPECT_EQ(import_and_read(members), (TreeContents{{"/file", "data"}}));
+  }
+  EXPECT_EQ(import_and_read(make_pax_header({{"path", "\xc3\xa9/"}}) + make_member('0', "other")),
+            (TreeContents{{"/\xc3\xa9", "<directory>"}}));
+}
+
+TEST(TarSource, RefusesHeadersThatProgramsReadDifferently) {
+  const std::string file = make_member('0', "file", "data");
+  const std::string gnu_file = replace_field(file, tar_field::kMagic.offset, kGnuTarMagic);
+  const auto make_sparse_header = [](const char* map) {
+    return make_pax_header({{"GNU.sparse.size", "99"}, {"GNU.sparse.map", map}});
+  };
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {make_global_header("path", "other") + file, "global pax header"},
+      {make_pax_header({{"path", "a"}}) + make_pax_header({{"path", "b"}}) + file, "header"},
+      {make_member('L', "long", "a") + make_member('L', "long", "b") + file, "two blocks"},
+      {make_pax_header({{"uid", "x"}}) + file, "\"uid\"=\"x\""},
+      {make_pax_header({{"mtime", "1e9"}}) + file, "\"mtime\"=\"1e9\""},
+      {make_pax_header({{"size", "512"}}) + make_member('5', "a") + make_member('0', "b"), "type"},
+      {replace_field(file, tar_field::kUid.offset + 1, "000007"), "no number"},
+      {make_member('S', "file", "data"), "typeflag"},
+      {replace_field(make_member('M', "file", "data"), tar_field::kMode.offset, "01"), "typeflag"},
+      {replace_field(gnu_file, tar_field::kSparseMap.offset, "000000000001000000000003"), "map"},
+      {make_sparse_header("0,2,8,2") + file, "sparse map"},
+      {make_sparse_header("0,8") + file, "4 of its 8 bytes"},
+      {make_sparse_header("0,0") + make_member('0', "a", make_member('0', "b")), "sparse map"},
+  };
+  for (const auto& [members, expected_text] : cases) {
+    expect_refusal(file + members + get_end_marker(), expected_text);
+  }
+}
+
 TEST(TarExport, KeepsHolesAndTheLayersOfAClone) {
   const auto parent = std::make_shared<MemoryVolume>(kVolumeBytes);
   ASSERT_TRUE(import_stream(

@@ -1,6 +1,7 @@
 // Tar streams in memory: their headers, their import and their export.
 #pragma once
 
+#include "archive/header_block.h"
 #include "archive/pax_records.h"
 #include "archive/tar_export.h"
 #include "archive/tar_source.h"
