@@ -45,6 +45,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A mount in its job's memory cgroup: reserve the memory first](design/memory-cgroups.md)
 - [The processes, the directory and the exit code of a job](design/job-lifetime.md)
 - [A job sealed or published incomplete output](bugs/incomplete-output-was-sealed.md)
+- [The evidence that an output is complete](design/evidence-of-completion.md)
 - [Two separate faults of single replicas restarted a ttl](bugs/minority-faults-restart-ttl.md)
 - [Every user of a machine could read a job's volume](bugs/other-users-read-a-job.md)
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
@@ -272,6 +273,13 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Partly fixed: a killed write was saved in part](bugs/killed-write-was-torn.md)
 - [A killed writer never exited (partly open)](bugs/killed-writer-never-exited.md)
 - [A server that the command had killed failed the job](bugs/slow-exit-of-killed-server.md)
+- [A sleeping or failed background process left a partial output (partly open)](bugs/background-process-left-partial-output.md)
+- [A paused `run` published the output of a failed writer](bugs/paused-run-published-failed-writer.md)
+- [A step published the file of a hidden or sleeping writer (partly open)](bugs/step-published-partial-output.md)
+- [A mount on the working directory published an empty output](bugs/mount-covered-working-directory.md)
+- [A staged output passed the limit on metadata](bugs/staged-output-passed-metadata-limit.md)
+- [Staging failed jobs that FUSE completed](bugs/staging-failed-complete-jobs.md)
+- [A slow handler or a lock file cost a complete job its files](bugs/idle-server-cost-the-cache.md)
 - [An attach failed after 14 to 16 s](bugs/late-attach-error.md)
 - [A late lookup restored an old size, and an append overwrote data](bugs/late-lookup-restored-old-size.md)
 - [Timeouts came late after faults](bugs/late-timeouts.md)

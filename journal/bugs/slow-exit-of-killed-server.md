@@ -9,4 +9,4 @@ The kernel frees a process's memory before it closes its files, so the log was s
 | Ignore every death by SIGTERM | Not built: `xz` dies that way when another process ends it, and its partial archive would be sealed |
 | Ignore a death by a signal that was in `ShdPnd` at the command's exit | Chosen. A fatal signal is never dequeued from that set |
 
-A handler that takes over 0.5 s and then raises SIGTERM again still fails the job. The first signal has left no trace by then, and `xz` has such a handler too.
+A handler that takes over 0.5 s and then raises SIGTERM again still failed the job, until [a later fix](idle-server-cost-the-cache.md).

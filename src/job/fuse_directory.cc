@@ -5,8 +5,13 @@ namespace ramvol {
 FuseDirectory::FuseDirectory(JobDirectoryContext context)
     : is_cache_(context.mount.options.may_publish) {
   MountContext& mount = context.mount;
+  if (context.is_step_output) {
+    writers_.start_tracking_steps();
+  }
   if (context.path_walk_handler) {
-    activity_ = std::make_shared<MountActivity>(std::move(context.path_walk_handler));
+    activity_ = std::make_shared<MountActivity>(
+        std::move(context.path_walk_handler), [this] { return mount_->has_writable_files(); },
+        writers_);
     mount.options.request_observer = activity_;
   }
   mount_ = std::make_unique<Mount>(mount.loop, mount.affinity, std::move(mount.volume),
@@ -27,6 +32,7 @@ DirectoryActivity FuseDirectory::get_activity() const {
     activity.may_last_writer_exist = activity_->may_last_writer_exist();
     activity.last_writer_id = activity_->get_last_writer_id();
     activity.last_change_time = activity_->get_last_change_time();
+    activity.last_writable_file_time = activity_->get_last_writable_file_time();
     activity.last_refusal_time = activity_->get_last_refusal_time();
   }
   return activity;

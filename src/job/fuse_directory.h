@@ -15,6 +15,7 @@ class FuseDirectory : public JobDirectory {
   Result<void> discard() override { return mount_->stop(); }
 
   [[nodiscard]] DirectoryActivity get_activity() const override;
+  [[nodiscard]] const WriterHistory& get_writers() const override { return writers_; }
   [[nodiscard]] std::optional<Error> get_last_error() const override {
     return mount_->get_last_error();
   }
@@ -25,6 +26,7 @@ class FuseDirectory : public JobDirectory {
 
  private:
   bool is_cache_;
+  WriterHistory writers_;
   std::shared_ptr<MountActivity> activity_;  // Null without a path_walk_handler.
   std::unique_ptr<Mount> mount_;
 };

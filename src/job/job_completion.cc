@@ -1,6 +1,7 @@
 #include "job/job_completion.h"
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 
 #include "base/check.h"
@@ -19,20 +20,58 @@ void JobCompletion::record_cancellation(int signal_number) {
   cancellation_signal_ = cancellation_signal_.value_or(signal_number);
 }
 
-void JobCompletion::record_command_exit(int exit_code) {
+// A staged directory dates a change by its first report, so those so far must precede the exit.
+void JobCompletion::record_command_exit(int exit_code, Time exit_time, pid_t command_id) {
+  for (const Output& output : outputs_) {
+    std::ignore = output.mount->get_activity();
+  }
   exit_code_ = exit_code;
-  exit_time_ = read_boot_clock();
+  command_id_ = command_id;
+  exit_report_time_ = read_boot_clock();
+  exit_time_ = std::min(exit_time, exit_report_time_);
 }
 
-void JobCompletion::record_late_writers() {
+void JobCompletion::record_descendants(const std::vector<DescendantRecord>& descendants) {
+  descendants_ = descendants;
+  const bool are_all_servers = std::ranges::all_of(descendants, &DescendantRecord::is_server);
   for (Output& output : outputs_) {
-    const DirectoryActivity activity = output.mount->get_activity();
-    output.has_had_late_writer |= activity.has_writable_files ||
-                                  activity.last_change_time - exit_time_ > kDescendantGracePeriod;
+    output.is_held_by_servers =
+        !output.needs_evidence() && are_all_servers &&
+        std::ranges::any_of(descendants, [&output](const DescendantRecord& process) {
+          return output.mount->get_writers().has_change_by(process);
+        });
   }
 }
 
-void JobCompletion::record_orphan_failure(int exit_code) { orphan_exit_code_ = exit_code; }
+void JobCompletion::record_terminated_descendants(
+    const std::vector<DescendantRecord>& descendants) {
+  descendants_.clear();
+  for (Output& output : outputs_) {
+    output.was_held_at_termination = std::exchange(output.is_held_by_servers, false) &&
+                                     output.mount->get_activity().has_writable_files;
+    const auto process = std::ranges::find_if(
+        descendants, [&](const DescendantRecord& other) { return needs_exit_of(output, other); });
+    if (process != descendants.end()) {
+      output.interruption_cause = fmt::format(
+          "{}{} had not exited, so it was possibly still being written when the command's "
+          "descendants got SIGTERM; let the command wait for that process, or stop it",
+          process->format_name(), process->is_detached ? ", which may have changed it," : "");
+    }
+  }
+}
+
+void JobCompletion::record_orphan_failures(const std::vector<DescendantRecord>& orphans) {
+  for (Output& output : outputs_) {
+    const auto orphan = std::ranges::find_if(
+        orphans, [&](const DescendantRecord& other) { return is_affected_by(output, other); });
+    if (orphan != orphans.end()) {
+      output.failure_cause = fmt::format(
+          "the command left work in the background, and a descendant then ended with exit_code={}: "
+          "{}",
+          orphan->exit_code, orphan->format_name());
+    }
+  }
+}
 
 void JobCompletion::record_interruption(const std::string& cause, Time change_time) {
   for (Output& output : outputs_) {
@@ -50,7 +89,7 @@ void JobCompletion::record_job_end() {
 
 void JobCompletion::record_last_step(Time request_time) {
   exit_code_ = 0;
-  exit_time_ = request_time;
+  exit_time_ = exit_report_time_ = request_time;
   record_descendant_exit();
   end_time_ = read_boot_clock();
 }
@@ -61,6 +100,14 @@ bool JobCompletion::expects_output() const {
 
 bool JobCompletion::has_writer() const {
   return std::ranges::any_of(outputs_, [this](const Output& output) { return is_written(output); });
+}
+
+const DescendantRecord* JobCompletion::find_awaited_descendant() const {
+  const auto process = std::ranges::find_if(descendants_, [this](const DescendantRecord& other) {
+    return std::ranges::any_of(outputs_,
+                               [&](const Output& output) { return needs_exit_of(output, other); });
+  });
+  return process != descendants_.end() ? &*process : nullptr;
 }
 
 bool JobCompletion::has_changed_since(Time time) const {
@@ -77,9 +124,41 @@ bool JobCompletion::is_written(const Output& output) const {
   }
   const DirectoryActivity activity = output.mount->get_activity();
   const Time change_time = activity.last_change_time;
-  return activity.has_writable_files ||
+  return (activity.has_writable_files && !output.is_held_by_servers) ||
          (read_boot_clock() - change_time < kWriterQuietPeriod &&
-          ((has_descendants_ && change_time > exit_time_) || activity.may_last_writer_exist));
+          ((has_descendants_ && change_time > exit_report_time_) ||
+           activity.may_last_writer_exist));
+}
+
+// A process that sleeps may be between two changes. A server needs no such suspicion, because it
+// acts for its clients.
+bool JobCompletion::needs_exit_of(const Output& output, const DescendantRecord& process) const {
+  const WriterHistory& writers = output.mount->get_writers();
+  return output.needs_evidence() &&
+         (!process.is_detached || writers.has_change_by(process) ||
+          (!process.is_server && writers.may_have_change_by(process, command_id_)));
+}
+
+// Returns whether `output` may lack the work of `orphan`, which has failed.
+bool JobCompletion::is_affected_by(const Output& output, const DescendantRecord& orphan) const {
+  const WriterHistory& writers = output.mount->get_writers();
+  const bool is_sigterm = orphan.exit_code == kSignalExitCodeBase + SIGTERM;
+  const bool is_sigpipe = orphan.exit_code == kSignalExitCodeBase + SIGPIPE;
+  if (output.needs_evidence() && orphan.is_terminated) {
+    return !is_sigterm && !is_sigpipe && writers.has_change_by(orphan);
+  }
+  if (output.needs_evidence()) {
+    return (!orphan.is_detached && !orphan.may_be_intended) || writers.has_change_by(orphan) ||
+           writers.may_have_change_by(orphan, command_id_);
+  }
+  if (output.was_held_at_termination && orphan.is_terminated && writers.has_change_by(orphan)) {
+    return orphan.is_killed || !is_sigterm;
+  }
+  const DirectoryActivity activity = output.mount->get_activity();
+  const Time write_time = std::max(activity.last_change_time, activity.last_writable_file_time);
+  return std::min(write_time, orphan.end_time) - exit_time_ >= kDescendantGracePeriod &&
+         (orphan.is_terminated ? orphan.is_killed && !is_sigterm && !is_sigpipe
+                               : orphan.is_killed || !is_sigterm);
 }
 
 std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output& output) const {
@@ -99,10 +178,8 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
   if (activity.last_refusal_time > exit_time_) {
     return "a change after the command's exit failed with ENOSPC";
   }
-  if (output.has_had_late_writer && orphan_exit_code_) {
-    return fmt::format(
-        "it was written after the command's exit, and a descendant then ended with exit_code={}",
-        *orphan_exit_code_);
+  if (output.failure_cause) {
+    return output.failure_cause;
   }
   if (output.is_to_be_sealed &&
       (activity.has_writable_files || activity.last_change_time > end_time_)) {

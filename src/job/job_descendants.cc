@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <deque>
@@ -14,8 +16,9 @@
 #include <set>
 
 #include "base/file_descriptor.h"
+#include "os/mount_users.h"
 #include "os/process_stat.h"
-#include "os/thread_status.h"
+#include "os/process_status.h"
 
 namespace ramvol {
 namespace {
@@ -64,6 +67,45 @@ FileDescriptor open_process(pid_t id) {
   return FileDescriptor(open(fmt::format("/proc/{}", id).c_str(), O_DIRECTORY));
 }
 
+// Needs the permission to trace the process.
+bool has_listening_socket(const Descendant& process, pid_t process_id) {
+  const FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  const std::filesystem::path directory = fmt::format("/proc/{}/fd", process.id);
+  return std::ranges::any_of(list_numeric_entries(directory), [&](int number) {
+    std::error_code error;
+    if (!std::filesystem::read_symlink(directory / std::to_string(number), error)
+             .native()
+             .starts_with("socket:")) {
+      return false;
+    }
+    const FileDescriptor socket(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd.get(), number, 0)));
+    int is_listening = 0;
+    socklen_t length = sizeof(is_listening);
+    getsockopt(socket.get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &length);
+    return is_listening != 0;
+  });
+}
+
+// `proc_id` is the id in /proc. The page faults of a child are added to its parent when it is
+// reaped. Nothing is known of a session whose leader has exited.
+DescendantRecord describe_process(pid_t proc_id, const ProcessStatus& status,
+                                  const JobSessions& sessions) {
+  DescendantRecord record{.id = status.process_id,
+                          .session_id = status.session_id,
+                          .is_detached = status.session_id != sessions.initial_session_id &&
+                                         status.session_id != sessions.command_session_id};
+  status.name.copy(record.name.data(), record.name.size() - 1);
+  const bool is_session_member = record.is_detached && record.session_id != record.id;
+  if (is_session_member && !may_thread_exist(record.session_id)) {
+    return record;
+  }
+  const std::string text = read_stat_file(fmt::format("/proc/{}", proc_id));
+  const std::int64_t start_ticks = parse_stat_field(text, StatField::kStartTime).value_or(0);
+  record.start_time = Time(start_ticks * (Duration(1s) / sysconf(_SC_CLK_TCK)));
+  record.may_have_had_children = parse_stat_field(text, StatField::kChildMinorFaults) != 0;
+  return record;
+}
+
 }  // namespace
 
 bool Descendant::send_signal(int signal_number) const {
@@ -74,6 +116,10 @@ bool Descendant::send_signal(int signal_number) const {
 bool Descendant::is_active() const { return has_thread_in_state(id, "RDTt"); }
 
 bool Descendant::is_stopped() const { return has_thread_in_state(id, "T"); }
+
+std::vector<pid_t> Descendant::list_threads() const {
+  return list_numeric_entries(fmt::format("/proc/{}/task", id));
+}
 
 // An id may have been reused since it was listed, unless its parent is still the same or has exited
 // and left it to this process. Nothing else can reap a child of this process.
@@ -95,13 +141,36 @@ void visit_descendants(const std::function<void(const Descendant&)>& visit) {
   }
 }
 
-std::map<pid_t, std::uint64_t> read_pending_signals() {
-  std::map<pid_t, std::uint64_t> masks;
+std::vector<DescendantRecord> describe_descendants(const JobSessions& sessions) {
+  std::vector<DescendantRecord> records;
+  std::set<pid_t> server_session_ids;
   visit_descendants([&](const Descendant& process) {
-    const std::string text = read_status_field(process.id, "ShdPnd:").value_or("0");
-    masks[process.id] = std::strtoull(text.c_str(), nullptr, /*base=*/16);
+    const std::optional<ProcessStatus> status = read_process_status(process.id);
+    if (!status || status->is_zombie) {
+      return;
+    }
+    if (records.size() == kMaxDescendantRecordCount) {
+      records.back().is_detached = false;
+      return;
+    }
+    const DescendantRecord& record =
+        records.emplace_back(describe_process(process.id, *status, sessions));
+    if (record.is_detached && !server_session_ids.contains(record.session_id) &&
+        has_listening_socket(process, record.id)) {
+      server_session_ids.insert(record.session_id);
+    }
   });
-  return masks;
+  for (DescendantRecord& record : records) {
+    record.is_server = record.is_detached && server_session_ids.contains(record.session_id);
+  }
+  return records;
+}
+
+DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions) {
+  const std::optional<ProcessStatus> status =
+      is_proc_of_own_namespace() ? read_process_status(id) : std::nullopt;
+  return status ? describe_process(id, *status, sessions)
+                : describe_process(0, {.process_id = id, .session_id = getsid(id)}, sessions);
 }
 
 // A process with a pending SIGSTOP cannot fork, so a pass that finds no new process is the last.

@@ -1,13 +1,13 @@
-// Signals for the descendants of a subreaper. The ids are those of /proc, which may belong to
-// another PID namespace.
+// Inspects and signals the descendants of a subreaper. The ids of Descendant are those of /proc,
+// which may belong to another PID namespace.
 #pragma once
 
 #include <sys/types.h>
 
-#include <cstdint>
 #include <functional>
-#include <map>
 #include <vector>
+
+#include "job/descendant_record.h"
 
 namespace ramvol {
 
@@ -18,6 +18,7 @@ struct Descendant {
   [[nodiscard]] bool is_active() const;
   // Returns whether a signal has stopped it.
   [[nodiscard]] bool is_stopped() const;
+  [[nodiscard]] std::vector<pid_t> list_threads() const;
 
   pid_t id = 0;
   bool is_child = false;
@@ -27,9 +28,17 @@ struct Descendant {
 // Visits each descendant before its children. One that is started meanwhile may be missed.
 void visit_descendants(const std::function<void(const Descendant&)>& visit);
 
-// Returns the mask of the pending signals of each descendant, by the id that waitpid() gives it.
-// Bit 0 is signal 1. A fatal signal stays pending during the exit that it has caused.
-std::map<pid_t, std::uint64_t> read_pending_signals();
+// A descendant in any other session is detached.
+struct JobSessions {
+  pid_t initial_session_id = 0;
+  pid_t command_session_id = 0;  // Differs if the command has called setsid().
+};
+
+// Returns at most kMaxDescendantRecordCount running descendants. If there are more, the last record
+// is of one that counts as not detached.
+std::vector<DescendantRecord> describe_descendants(const JobSessions& sessions);
+// `id` comes from waitid(), and has not been reaped.
+DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions);
 
 // Sends SIGSTOP to each descendant that is not stopped, and appends its id to `stopped_ids`.
 // Returns false if this process may not signal one of them.

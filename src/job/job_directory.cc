@@ -1,11 +1,14 @@
 #include "job/job_directory.h"
 
+#include <linux/capability.h>
+
 #include <fstream>
 
 #include "job/fuse_directory.h"
 #include "job/staging/staged_directory.h"
 #include "os/host_settings.h"
 #include "os/mount_users.h"
+#include "os/thread_status.h"
 
 namespace ramvol {
 namespace {
@@ -29,6 +32,13 @@ bool has_memory_for_staging(std::uint64_t size_bytes) {
          });
 }
 
+// The open files of another user's process are visible only with CAP_SYS_PTRACE.
+bool can_inspect_writers() {
+  const std::string capabilities = read_status_field(getpid(), "CapEff:").value_or("");
+  return is_proc_of_own_namespace() &&
+         ((std::strtoull(capabilities.c_str(), nullptr, 16) >> CAP_SYS_PTRACE) & 1) != 0;
+}
+
 }  // namespace
 
 // journal/design/staged-directories.md has the measurements behind each condition.
@@ -37,7 +47,7 @@ std::unique_ptr<JobDirectory> create_job_directory(JobDirectoryContext context) 
   const std::uint64_t size_bytes = context.mount.volume->get_info().size_bytes;
   if (options.is_private && context.may_stage && geteuid() == 0 &&
       size_bytes >= kMinStagedVolumeBytes && has_memory_for_staging(size_bytes) &&
-      is_proc_of_own_namespace()) {
+      can_inspect_writers()) {
     if (Result<std::unique_ptr<StagedDirectory>> directory = StagedDirectory::create(context)) {
       return std::move(*directory);
     }

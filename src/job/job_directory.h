@@ -22,7 +22,8 @@ struct DirectoryActivity {
   bool may_last_writer_exist = false;  // The thread of the last change may still run.
   pid_t last_writer_id = 0;            // That thread, or 0 if it is unknown.
   Time last_change_time;
-  Time last_refusal_time;  // Of the last change that failed with ENOSPC.
+  Time last_writable_file_time;  // Of the last close on FUSE while has_writable_files held.
+  Time last_refusal_time;        // Of the last change that failed with ENOSPC.
 };
 
 // prepare(), finish() and discard() run the event loop, so its callbacks must not call them. After
@@ -42,9 +43,11 @@ class JobDirectory {
   // its changes need not be saved. Those of any other volume must be.
   virtual Result<void> discard() = 0;
 
-  // These two are also valid after the end of the directory. The first call of get_activity() can
+  // These three are also valid after the end of the directory. The first call of get_activity() can
   // make all later changes slower, so it must not precede the command's exit.
   [[nodiscard]] virtual DirectoryActivity get_activity() const = 0;
+  // get_activity() brings it up to date.
+  [[nodiscard]] virtual const WriterHistory& get_writers() const = 0;
   // Returns the error that has ended the writer, or else the cause of the latest system call that
   // failed because of the volume.
   [[nodiscard]] virtual std::optional<Error> get_last_error() const = 0;
@@ -52,6 +55,11 @@ class JobDirectory {
   // Returns whether a close has since shown that a file was open for writing at `time`. It is for a
   // directory whose has_writable_files can miss one, and is complete after finish().
   [[nodiscard]] virtual bool had_writable_file_at(Time /*time*/) const { return false; }
+
+  // For a directory whose has_writable_files can miss a file. Returns false if one is open for
+  // writing. Otherwise finish() waits for no writer, unless thaw_tree() comes first.
+  virtual bool try_freeze_tree() { return true; }
+  virtual void thaw_tree() {}
 
   // Returns the st_dev of the mount on the directory.
   [[nodiscard]] virtual dev_t get_device() const = 0;
@@ -71,7 +79,8 @@ struct JobDirectoryContext {
   MountActivity::PathWalkHandler path_walk_handler;
   // Becomes true with a signal that cancels the job. finish() may then fail without saving.
   std::function<bool()> is_cancelled;
-  bool may_stage = false;  // The volume is an empty output, and has no option `no-staging`.
+  bool may_stage = false;       // The volume is an empty output, and has no option `no-staging`.
+  bool is_step_output = false;  // It is an output of `ramvol mount`.
 };
 
 // Chooses the implementation. Only a volume with MountOptions::is_private may be staged locally.

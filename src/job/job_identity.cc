@@ -7,7 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "os/process_stat.h"
+#include "os/process_status.h"
 
 namespace ramvol {
 namespace {
@@ -33,12 +33,11 @@ std::string format_own_job_id() {
 }  // namespace
 
 bool is_ancestor_process(pid_t ancestor_id, pid_t thread_id) {
-  for (std::int64_t id = thread_id; id > 0;) {
+  for (pid_t id = thread_id; id > 0;) {
     if (id == ancestor_id) {
       return true;
     }
-    const std::string text = read_stat_file(fmt::format("/proc/{}", id));
-    id = parse_stat_field(text, StatField::kParentId).value_or(0);
+    id = read_process_status(id).value_or(ProcessStatus()).parent_id;
   }
   return false;
 }

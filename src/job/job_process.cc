@@ -115,11 +115,14 @@ void JobProcess::handle_message(const JobMessage& message) {
   switch (message.type) {
     case MessageType::kCommandExited:
       status_.exit_code = message.value;
+      status_.exit_time = message.time;
+      status_.command_id = message.descendants.front().id;
       last_activity_time_ = read_boot_clock();
       break;
     case MessageType::kActivitySampled: {
       const Time now = read_boot_clock();
       is_sample_pending_ = false;
+      status_.descendants = message.descendants;
       last_activity_time_ = message.value != 0 ? now : last_activity_time_;
       status_.idle_duration = now - last_activity_time_;
       break;
@@ -127,9 +130,12 @@ void JobProcess::handle_message(const JobMessage& message) {
     case MessageType::kDescendantsTerminated:
       status_.is_termination_pending = false;
       status_.terminated_count += message.value;
+      if (!status_.terminated_descendants) {
+        status_.terminated_descendants = message.descendants;
+      }
       break;
-    case MessageType::kDescendantFailed:
-      status_.orphan_exit_code = message.value;
+    case MessageType::kDescendantsFailed:
+      status_.failed_orphans = message.descendants;
       break;
     case MessageType::kDescendantsStopped:
       stop_count_ = message.value;

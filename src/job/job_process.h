@@ -10,8 +10,11 @@ namespace ramvol {
 // What the supervisor has reported so far.
 struct JobStatus {
   std::optional<int> exit_code;  // The command's, as a shell would give it.
-  // Of the first orphan that failed later than kDescendantGracePeriod after the command's exit.
-  std::optional<int> orphan_exit_code;
+  pid_t command_id = 0;
+  Time exit_time = kNever;                                              // See CommandExit.
+  std::vector<DescendantRecord> descendants;                            // At the last sample.
+  std::optional<std::vector<DescendantRecord>> terminated_descendants;  // At the first SIGTERM.
+  std::vector<DescendantRecord> failed_orphans;  // Complete once the job has ended.
   // At the last sample, no descendant had been active for this long.
   Duration idle_duration{};
   int terminated_count = 0;  // The descendants that have got SIGTERM.
@@ -44,7 +47,7 @@ class JobProcess {
     return status_.has_run_without_lease && !has_missed_write_;
   }
 
-  // Asks for an update of idle_duration, unless one is pending.
+  // Asks for an update of idle_duration and `descendants`, unless one is pending.
   void sample_activity();
   // Sends SIGTERM to the descendants that have not got it. Blocks until that is done, so that no
   // mount handles a request meanwhile. Leaves is_termination_pending set after a timeout.

@@ -126,7 +126,7 @@ class JobRun {
       return status_.exit_code || volumes.find_unmounted_request() || loop.find_credential_error();
     });
     if (status_.exit_code) {
-      completion_.record_command_exit(*status_.exit_code);
+      completion_.record_command_exit(*status_.exit_code, status_.exit_time, status_.command_id);
       shut_down_job(process_, volumes, completion_);
     } else {
       process_.kill_descendants();

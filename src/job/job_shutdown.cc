@@ -24,15 +24,13 @@ class JobShutdown {
       if (read_boot_clock() >= check_time) {
         check_time = check_descendants();
       }
-      record_writers();
+      record_signals();
       if (!status_.has_ended) {
         volumes_.get_loop().run_once(get_time_until(check_time));
       }
     }
-    record_writers();
-    if (status_.orphan_exit_code) {
-      completion_.record_orphan_failure(*status_.orphan_exit_code);
-    }
+    record_signals();
+    completion_.record_orphan_failures(status_.failed_orphans);
     if (status_.terminated_count > 0) {
       completion_.record_termination(termination_time_);
     }
@@ -61,18 +59,25 @@ class JobShutdown {
 
   void warn_of_long_wait() {
     if (read_boot_clock() - exit_time_ >= kWaitWarningDelay && !std::exchange(has_warned_, true)) {
+      const DescendantRecord* process = completion_.find_awaited_descendant();
       print_warning(fmt::format(
-          "the command has exited; waiting up to {} for processes that {}",
-          format_duration(kWriterTimeout),
-          completion_.has_writer() ? "write to its directories" : "it has left running"));
+          "the command has exited; waiting up to {} for {}", format_duration(kWriterTimeout),
+          process != nullptr         ? process->format_name()
+          : completion_.has_writer() ? "processes that write to its directories"
+                                     : "processes that it has left running"));
     }
   }
 
-  // Returns when to call again. Beside a writer, no sample of the descendants could end the wait.
+  // Returns when to call again.
   Time check_descendants() {
-    if (!is_killing_ && may_wait() && completion_.has_writer() &&
+    if (termination_time_ == kNever) {
+      completion_.record_descendants(status_.descendants);
+    }
+    if (!is_killing_ && may_wait() &&
+        (completion_.has_writer() || completion_.find_awaited_descendant() != nullptr) &&
         read_boot_clock() - exit_time_ >= kDescendantGracePeriod) {
       warn_of_long_wait();
+      process_.sample_activity();
       request_time_ = read_boot_clock() + kCheckIntervalBesideWriter;
       return request_time_;
     }
@@ -109,12 +114,12 @@ class JobShutdown {
     }
   }
 
-  void record_writers() {
-    if (read_boot_clock() - exit_time_ >= kDescendantGracePeriod) {
-      completion_.record_late_writers();
-    }
+  void record_signals() {
     if (is_killing_ || status_.is_termination_pending) {
       record_interruption();
+    }
+    if (status_.terminated_descendants && !std::exchange(has_recorded_termination_, true)) {
+      completion_.record_terminated_descendants(*status_.terminated_descendants);
     }
   }
 
@@ -130,11 +135,13 @@ class JobShutdown {
   MountedVolumes& volumes_;
   JobCompletion& completion_;
   const JobStatus& status_ = process_.get_status();
+  // The waits count from the report of the command's exit, because a paused mount delays writers.
   const Time exit_time_ = read_boot_clock();
   // Of the last check at which a mount had a pending request, or of the first after a writer.
   Time request_time_;
   Time termination_time_ = kNever;  // Of the first SIGTERM.
   bool is_killing_ = false;
+  bool has_recorded_termination_ = false;
   bool has_warned_ = false;
 };
 

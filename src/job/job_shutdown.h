@@ -1,4 +1,4 @@
-// Ends a job whose command has exited: waits for the processes that still write its output, and
+// Ends a job whose command has exited: waits for the processes that its outputs depend on, and
 // then has the remaining descendants terminated and killed.
 #pragma once
 

@@ -29,6 +29,13 @@ constexpr int kAdoptionCheckIntervalMs = 10;  // No signal reports the adoption 
 constexpr int kCannotExecuteExitCode = 126;
 constexpr int kNotFoundExitCode = 127;
 
+// Precedes the records of a JobMessage.
+struct JobMessageHeader {
+  MessageType type{};
+  int value = 0;
+  Time time;
+};
+
 [[noreturn]] void execute_command(JobCommand command, const sigset_t& signal_mask,
                                   pid_t parent_pid) {
   if (const auto& user = command.user;
@@ -84,7 +91,7 @@ class JobSupervisor {
     prctl(PR_SET_NAME, "ramvol-job");
     prctl(PR_SET_CHILD_SUBREAPER, 1);
     prctl(PR_SET_PDEATHSIG, SIGCHLD);
-    const Result<FileDescriptor> child_signals = open_signal_descriptor({SIGCHLD});
+    Result<FileDescriptor> child_signals = open_signal_descriptor({SIGCHLD, SIGCONT});
     RAMVOL_RETURN_IF_ERROR(child_signals);
     if (!receive_job_message(socket_)) {  // The first is kStartCommand.
       return {};
@@ -97,6 +104,7 @@ class JobSupervisor {
     if (command_pid_ == 0) {
       execute_command(command, original_mask, supervisor_pid);
     }
+    reaper_.emplace(command_pid_, std::move(*child_signals));
     // Survives a SIGKILL of the job's process group, which some descendants may have left. From
     // another group of the same session, the command's exit could cause SIGHUP for an orphaned one.
     setsid();
@@ -106,11 +114,13 @@ class JobSupervisor {
         send_job_message(socket_, {MessageType::kHelperDied});
         break;
       }
-      wait_for_event(*child_signals);
+      wait_for_event();
     }
     if (pollfd timer{lease_timer_.get(), POLLIN}; poll(&timer, 1, /*timeout=*/0) > 0) {
       handle_lease_timer();
     }
+    send_job_message(
+        socket_, {.type = MessageType::kDescendantsFailed, .descendants = reaper_->get_failures()});
     if (kill_descendants()) {
       send_job_message(socket_, {MessageType::kAllExited});
     }
@@ -118,49 +128,25 @@ class JobSupervisor {
   }
 
  private:
-  [[nodiscard]] bool is_command_running() const { return exit_time_ == kNever; }
+  [[nodiscard]] bool is_command_running() const { return !reaper_->get_command_exit(); }
 
   // Returns whether a child remains.
   bool reap_children() {
-    int status = 0;
-    pid_t pid = 0;
-    while ((pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
-      if (pid == command_pid_ && is_command_running()) {
-        exit_time_ = read_boot_clock();
-        send_job_message(socket_, {MessageType::kCommandExited, to_shell_exit_code(status)});
-        pending_signal_masks_ = read_pending_signals();
-      } else if (!was_killed_before_exit(pid, status) && is_orphan_failure(status) &&
-                 !std::exchange(has_reported_failure_, true)) {
-        send_job_message(socket_, {MessageType::kDescendantFailed, to_shell_exit_code(status)});
-      }
+    const bool was_command_running = is_command_running();
+    const bool has_child = reaper_->reap_children();
+    if (const std::optional<CommandExit>& exit = reaper_->get_command_exit();
+        exit && was_command_running) {
+      send_job_message(
+          socket_,
+          {MessageType::kCommandExited, exit->exit_code, exit->time, {{.id = command_pid_}}});
     }
-    return pid == 0;
-  }
-
-  // A process with much memory can take seconds to die of a signal that the command has sent.
-  bool was_killed_before_exit(pid_t pid, int wait_status) {
-    const auto entry = pending_signal_masks_.extract(pid);
-    return entry && WIFSIGNALED(wait_status) &&
-           ((entry.mapped() >> (WTERMSIG(wait_status) - 1)) & 1) != 0;
-  }
-
-  // A server that the command has sent SIGTERM can take its time, and conventionally exits with
-  // 143. After the supervisor's own SIGTERM, only another signal is a failure.
-  [[nodiscard]] bool is_orphan_failure(int wait_status) const {
-    if (is_command_running() || read_boot_clock() - exit_time_ < kDescendantGracePeriod) {
-      return false;
-    }
-    if (!terminated_ids_.empty()) {
-      return WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGTERM &&
-             WTERMSIG(wait_status) != SIGPIPE;
-    }
-    return WIFSIGNALED(wait_status) || (WEXITSTATUS(wait_status) != 0 &&
-                                        WEXITSTATUS(wait_status) != kSignalExitCodeBase + SIGTERM);
+    return has_child;
   }
 
   // A process that is started after the first SIGTERM may belong to its parent's handler. It is
   // signalled only once it has lost that parent. Returns the number of new recipients.
   int terminate_descendants() {
+    reaper_->record_termination();
     const std::size_t previous_count = terminated_ids_.size();
     visit_descendants([&](const Descendant& process) {
       if ((previous_count == 0 || process.is_child) && terminated_ids_.insert(process.id).second) {
@@ -186,9 +172,15 @@ class JobSupervisor {
       bool is_active = false;
       visit_descendants(
           [&](const Descendant& process) { is_active = is_active || process.is_active(); });
-      send_job_message(socket_, {MessageType::kActivitySampled, is_active ? 1 : 0});
+      send_job_message(socket_, {.type = MessageType::kActivitySampled,
+                                 .value = is_active ? 1 : 0,
+                                 .descendants = describe_descendants(reaper_->get_sessions())});
     } else if (message.type == MessageType::kTerminateDescendants) {
-      send_job_message(socket_, {MessageType::kDescendantsTerminated, terminate_descendants()});
+      JobMessage reply{.type = MessageType::kDescendantsTerminated,
+                       .descendants = describe_descendants(reaper_->get_sessions())};
+      reap_children();  // An earlier exit is not caused by the signal.
+      reply.value = terminate_descendants();
+      send_job_message(socket_, reply);
     } else if (message.type == MessageType::kKillDescendants) {
       must_kill_ = true;
     } else if (message.type == MessageType::kResumeDescendants && message.value == stop_count_) {
@@ -210,11 +202,11 @@ class JobSupervisor {
     send_job_message(socket_, {MessageType::kDescendantsStopped, ++stop_count_});
   }
 
-  void wait_for_event(const FileDescriptor& child_signals) {
-    std::array<pollfd, 3> descriptors{
-        {{child_signals.get(), POLLIN}, {socket_.get(), POLLIN}, {lease_timer_.get(), POLLIN}}};
+  void wait_for_event() {
+    std::array<pollfd, 3> descriptors{{{reaper_->get_descriptor(), POLLIN},
+                                       {socket_.get(), POLLIN},
+                                       {lease_timer_.get(), POLLIN}}};
     poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
-    receive_signal(child_signals);
     if (descriptors[2].revents != 0) {
       handle_lease_timer();
     } else if (descriptors[1].revents != 0) {
@@ -228,35 +220,41 @@ class JobSupervisor {
   FileDescriptor lease_timer_;
   pid_t guard_pid_;
   pid_t command_pid_ = 0;
-  Time exit_time_ = kNever;                              // Of the command.
-  std::map<pid_t, std::uint64_t> pending_signal_masks_;  // At the command's exit.
+  std::optional<DescendantReaper> reaper_;
   std::set<pid_t> terminated_ids_;
   std::vector<pid_t> stopped_ids_;  // Parents precede their children.
   int stop_count_ = 0;
-  bool has_reported_failure_ = false;
   bool must_kill_ = false;
 };
 
 }  // namespace
 
-int to_shell_exit_code(int wait_status) {
-  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
-                                : kSignalExitCodeBase + WTERMSIG(wait_status);
-}
-
-void send_job_message(const FileDescriptor& socket, JobMessage message) {
-  send(socket.get(), &message, sizeof(message), MSG_NOSIGNAL | MSG_DONTWAIT);
+void send_job_message(const FileDescriptor& socket, const JobMessage& message) {
+  JobMessageHeader header{message.type, message.value, message.time};
+  std::vector<DescendantRecord> records = message.descendants;
+  std::array<iovec, 2> parts{
+      {{&header, sizeof(header)}, {records.data(), records.size() * sizeof(DescendantRecord)}}};
+  const msghdr datagram{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  sendmsg(socket.get(), &datagram, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
 // If the other processes have left a message unread, one receive fails with ECONNRESET although
 // their own are queued.
 std::optional<JobMessage> receive_job_message(const FileDescriptor& socket) {
-  JobMessage message;
+  JobMessageHeader header;
+  std::vector<DescendantRecord> records(kMaxDescendantRecordCount);
+  std::array<iovec, 2> parts{
+      {{&header, sizeof(header)}, {records.data(), records.size() * sizeof(DescendantRecord)}}};
+  msghdr datagram{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   ssize_t length = 0;
   do {
-    length = recv(socket.get(), &message, sizeof(message), 0);
+    length = recvmsg(socket.get(), &datagram, 0);
   } while (length < 0 && (errno == EINTR || errno == ECONNRESET));
-  return length == sizeof(message) ? std::optional(message) : std::nullopt;
+  if (std::cmp_less(length, sizeof(header))) {
+    return std::nullopt;
+  }
+  records.resize((length - sizeof(header)) / sizeof(DescendantRecord));
+  return JobMessage{header.type, header.value, header.time, std::move(records)};
 }
 
 Result<void> run_job_guard(FileDescriptor socket, FileDescriptor lease_timer,

@@ -14,23 +14,19 @@
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
+#include "job/descendant_reaper.h"
 #include "job/job_user.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
 
-inline constexpr int kSignalExitCodeBase = 128;
-
-// A descendant that ends this soon after the command may have been signalled by the command, and
-// none gets SIGTERM from the supervisor before then.
+// No descendant gets SIGTERM from the supervisor this soon after the command's exit, and a failure
+// in that time does not count for a cache or for a volume that stays writable.
 inline constexpr Duration kDescendantGracePeriod = 500ms;
 
 // The supervisor begins to stop the descendants this long before the lease of a reader expires. A
 // running reader has cancelled that 100 ms earlier.
 inline constexpr Duration kDescendantStopTimeout = 150ms;
-
-// `wait_status` comes from waitpid().
-int to_shell_exit_code(int wait_status);
 
 struct JobCommand {
   std::vector<std::string> arguments;
@@ -49,10 +45,11 @@ struct JobMessage {
     kKillDescendants,
     kResumeDescendants,  // Has the value of the last kDescendantsStopped.
     // From the supervisor or the guard.
-    kCommandExited,          // Has the exit code.
+    kCommandExited,  // Has the exit code, the time of a CommandExit and the command's record.
+    // These two have the records of all descendants, from before any signal.
     kActivitySampled,        // Has 1 if a descendant is active, and else 0.
     kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
-    kDescendantFailed,       // Has the exit code of the first orphan that failed.
+    kDescendantsFailed,      // Has the records of the orphans that failed. Precedes kAllExited.
     kDescendantsStopped,     // Has the number of such messages so far.
     kStopWasLate,            // Precedes that message if a descendant may have run beyond the lease.
     kHelperDied,             // Precedes a SIGKILL that was not requested.
@@ -61,9 +58,11 @@ struct JobMessage {
 
   Type type{};
   int value = 0;
+  Time time;
+  std::vector<DescendantRecord> descendants;
 };
 
-void send_job_message(const FileDescriptor& socket, JobMessage message);
+void send_job_message(const FileDescriptor& socket, const JobMessage& message);
 // Returns nothing once the processes at the other end have exited.
 std::optional<JobMessage> receive_job_message(const FileDescriptor& socket);
 

@@ -56,6 +56,10 @@ void MountActivity::record_request(const ObservedRequest& request) {
       (request.thread_id == last_writer_id_ || !is_own_thread(request.thread_id))) {
     pending_change_ids_.insert(request.request_id);
     last_writer_id_ = request.thread_id;
+    writers_.record_change(request.thread_id, last_change_time_);
+  }
+  if (request.opcode == FUSE_RELEASE && has_writable_files_()) {
+    last_writable_file_time_ = read_boot_clock();
   }
 }
 

@@ -307,6 +307,12 @@ bool MountDirectory::has_moved() const {
 }
 
 // fusermount3 is another process, and makes its own checks.
+Duration MountDirectory::read_modification_time() const {
+  struct statx status{};
+  statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MTIME, &status);
+  return std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec);
+}
+
 std::string MountDirectory::get_mount_target() const {
   return geteuid() == 0 ? get_descriptor_path(descriptor_) : canonical_path_.string();
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/time.h"
 #include "job/job_user.h"
 #include "ramvol/error.h"
 
@@ -48,6 +49,8 @@ class MountDirectory {
   [[nodiscard]] const std::filesystem::path& get_canonical_path() const { return canonical_path_; }
   // Returns whether the directory now has another path. Sends no request to a file system.
   [[nodiscard]] bool has_moved() const;
+  // Returns the time since the epoch. Sends no request either.
+  [[nodiscard]] Duration read_modification_time() const;
   // Returns the path to mount on and to unmount. For root it names this directory as long as this
   // object exists, whatever replaces a component of its path.
   [[nodiscard]] std::string get_mount_target() const;

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/socket_pair.h"
 #include "fuse/helper_thread.h"
-#include "job/job_supervisor.h"
+#include "job/descendant_reaper.h"
 #include "job/mounted_volumes.h"
 #include "job/step_publication.h"
 #include "job/unmount_socket.h"
@@ -17,11 +17,26 @@
 namespace ramvol {
 namespace {
 
+// The caller shares that working directory, and its relative paths would lead beneath the mount.
+Result<void> check_working_directory(const MountRequest& request) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::current_path(error);
+  if (error || request.is_read_only || !is_within_directory(path, request.options.directory)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the mount on directory={} would cover the working directory, so files with "
+                    "relative paths would not reach it; leave the directory, and enter it again "
+                    "after the mount",
+                    request.options.directory);
+}
+
 class MountService {
  public:
   Result<void> serve_until_stopped(const std::string& config_path, MountRequest request,
                                    const std::function<Result<void>()>& report_ready) {
     RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
+    RAMVOL_RETURN_IF_ERROR(check_working_directory(request));
     request.options.may_be_unmounted = true;
     auto volumes = MountedVolumes::create(config_path, [this](const signalfd_siginfo& signal) {
       is_stop_requested_ = true;
@@ -80,7 +95,9 @@ class MountService {
         return {};
       }
       if (accept_publication()) {
-        return combine_results(volumes_->check_operations(), volumes_->check_visibility());
+        return combine_results(volumes_->check_operations(),
+                               volumes_->check_visibility().and_then(
+                                   [this] { return volumes_->check_covered_directories(); }));
       }
     }
   }
@@ -109,6 +126,9 @@ class MountService {
       result = make_error(ErrorCode::kSystem, "the request for the publication was cancelled");
     }
     if (!result) {
+      for (const JobOutput& output : outputs) {
+        output.mount->thaw_tree();
+      }
       is_publish_requested_ = false;
       publish_listener_->send_result(result);
       return false;

@@ -264,7 +264,8 @@ Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_a
   JobDirectoryContext context{
       .mount = {get_loop(), *affinity_, request.options, volume.attachment, error_handler},
       .is_cancelled = [this] { return has_cancellation_; },
-      .may_stage = request.may_stage};
+      .may_stage = request.may_stage,
+      .is_step_output = request.output && !request.is_job};
   if (request.is_job) {
     context.path_walk_handler =
         std::bind_front(&MountTableWatcher::check_path_walk, &mount_table_watcher_);
@@ -492,10 +493,11 @@ Result<void> MountedVolumes::watch_mounts() {
   std::vector<MountEntry> mounts;
   MountTableWatcher::Directories directories;
   std::vector<SymbolicLink> links;
-  for (const Volume& volume : volumes_) {
+  for (Volume& volume : volumes_) {
     mounts.push_back(volume.mount_entry);
     if (volume.request.outer_directory.empty()) {
       directories.push_back(volume.request.directory);
+      volume.covered_modification_time = volume.request.directory->read_modification_time();
     }
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
@@ -504,12 +506,24 @@ Result<void> MountedVolumes::watch_mounts() {
                                              std::move(links));
 }
 
+Result<void> MountedVolumes::check_covered_directories() const {
+  for (const Volume& volume : volumes_) {
+    if (volume.request.directory->read_modification_time() != volume.covered_modification_time) {
+      return make_error(ErrorCode::kSystem,
+                        "a process has changed directory={} beneath the mount, so its writes did "
+                        "not reach the volume; enter the directory only after the mount",
+                        volume.request.options.directory);
+    }
+  }
+  return {};
+}
+
 std::vector<JobOutput> MountedVolumes::list_outputs() const {
   std::vector<JobOutput> outputs;
   for (const Volume& volume : volumes_) {
     if (volume.is_output()) {
       outputs.push_back({volume.request.options.directory, volume.mount.get(),
-                         volume.cache || volume.request.seals_volume()});
+                         volume.cache || volume.request.seals_volume(), volume.cache.has_value()});
     }
   }
   return outputs;

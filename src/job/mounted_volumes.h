@@ -64,6 +64,9 @@ class MountedVolumes {
   // Fails if another file system has covered a mount, or is mounted inside one, and so may have
   // received the writes to its paths.
   Result<void> check_visibility() { return mount_table_watcher_.stop_watching(); }
+  // Fails if an entry was added to or removed from a directory beneath a mount, as a process does
+  // that had entered it before.
+  [[nodiscard]] Result<void> check_covered_directories() const;
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
@@ -83,8 +86,9 @@ class MountedVolumes {
     std::optional<JobCache> cache;
     std::optional<NamedOutput> output;
     MountEntry mount_entry;
-    bool is_local = false;   // The attachment is a LocalVolume.
-    bool is_sealed = false;  // By this process.
+    Duration covered_modification_time{};  // Of request.directory, at watch_mounts().
+    bool is_local = false;                 // The attachment is a LocalVolume.
+    bool is_sealed = false;                // By this process.
     bool has_failed_job = false;
   };
 

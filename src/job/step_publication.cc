@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "job/job_identity.h"
 #include "net/boot_clock.h"
+#include "os/process_status.h"
 
 namespace ramvol {
 namespace {
@@ -24,25 +25,37 @@ Duration get_quiet_period(const DirectoryActivity& activity, Time request_time,
   return is_writer_idle ? kExitedWriterQuietPeriod : JobCompletion::kWriterQuietPeriod;
 }
 
+// A process that has changed an output may be sleeping before its next change.
+std::optional<std::string> find_running_step_writer(const JobOutput& output, pid_t requester_pid) {
+  for (const pid_t id : output.mount->get_writers().list_step_writers()) {
+    if (!is_ancestor_process(id, requester_pid)) {
+      return fmt::format("process={:?} pid={} has changed it and still runs",
+                         read_process_status(id).value_or(ProcessStatus()).name, id);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<void> wait_for_step_writers(EventLoop& loop, const JobOutput& output, pid_t requester_pid) {
+  constexpr const char* kOpenFileCause = "a process has a file there open or mapped for writing";
   for (const Time request_time = read_boot_clock();; loop.run_once(kStepCheckInterval)) {
     const DirectoryActivity activity = output.mount->get_activity();
     const Time now = read_boot_clock();
-    if (!activity.has_writable_files &&
-        now - activity.last_change_time >=
-            get_quiet_period(activity, request_time, requester_pid)) {
+    std::optional<std::string> cause = find_running_step_writer(output, requester_pid);
+    if (!cause && !activity.has_writable_files &&
+        now - activity.last_change_time < get_quiet_period(activity, request_time, requester_pid)) {
+      cause = "a process still changes it";
+    }
+    if (!cause && !activity.has_writable_files && output.mount->try_freeze_tree()) {
       return {};
     }
     if (now - request_time >= kStepWriterTimeout) {
-      return make_error(
-          ErrorCode::kBusy,
-          "directory={} stays mounted and is not published, because a process {}; end "
-          "that process, and repeat the command",
-          output.directory,
-          activity.has_writable_files ? "has a file there open or mapped for writing"
-                                      : "still changes it");
+      return make_error(ErrorCode::kBusy,
+                        "directory={} stays mounted and is not published, because {}; end that "
+                        "process, and repeat the command",
+                        output.directory, cause.value_or(kOpenFileCause));
     }
   }
 }

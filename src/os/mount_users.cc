@@ -107,6 +107,17 @@ bool has_any_process_writable_file(dev_t device) {
   });
 }
 
+std::vector<pid_t> list_numeric_entries(const std::filesystem::path& directory) {
+  std::vector<pid_t> ids;
+  has_matching_entry(directory, [&ids](const std::filesystem::path& path) {
+    if (const auto id = static_cast<pid_t>(std::strtol(path.filename().c_str(), nullptr, 10))) {
+      ids.push_back(id);
+    }
+    return false;
+  });
+  return ids;
+}
+
 // kill() accepts the id of any thread.
 bool may_thread_exist(pid_t thread_id) {
   return thread_id == 0 || (thread_id > 0 && (kill(thread_id, 0) == 0 || errno == EPERM));

@@ -14,10 +14,12 @@ namespace ramvol {
 enum class StatField : std::uint8_t {
   kParentId = 4,
   kFlags = 9,
+  kChildMinorFaults = 11,
   kUserTime = 14,
   kSystemTime = 15,
   kChildUserTime = 16,
   kChildSystemTime = 17,
+  kStartTime = 22,
   kVirtualBytes = 23,
   kCpu = 39,
   kExitStatus = 52,

@@ -11,11 +11,10 @@
 #include <string_view>
 
 #include "os/mount_users.h"
+#include "os/process_status.h"
 
 namespace ramvol {
 namespace {
-
-constexpr std::uint64_t get_signal_bit(int signal_number) { return 1ULL << (signal_number - 1); }
 
 std::uint64_t read_signal_set(pid_t thread_id, std::string_view name) {
   return std::strtoull(read_status_field(thread_id, name).value_or("").c_str(), nullptr, 16);
@@ -44,10 +43,10 @@ bool is_thread_blocked(pid_t thread_id) {
 // thread takes its SIGKILL before it exits, and releases its memory before it closes its files.
 bool is_thread_killed(pid_t thread_id) {
   if (read_status_field(thread_id, "VmSize:")) {
-    return (read_signal_set(thread_id, "SigPnd:") & get_signal_bit(SIGKILL)) != 0;
+    return (read_signal_set(thread_id, "SigPnd:") & get_signal_mask(SIGKILL)) != 0;
   }
-  constexpr std::uint64_t kTerminatingSignals = get_signal_bit(SIGHUP) | get_signal_bit(SIGINT) |
-                                                get_signal_bit(SIGKILL) | get_signal_bit(SIGTERM);
+  constexpr std::uint64_t kTerminatingSignals = get_signal_mask(SIGHUP) | get_signal_mask(SIGINT) |
+                                                get_signal_mask(SIGKILL) | get_signal_mask(SIGTERM);
   return (read_signal_set(thread_id, "ShdPnd:") & kTerminatingSignals &
           ~read_signal_set(thread_id, "SigBlk:") & ~read_signal_set(thread_id, "SigCgt:")) != 0;
 }

@@ -4,13 +4,16 @@ import contextlib
 import mmap
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
-from harness.files import MIB, requires_root
+from harness.files import MIB, requires_root, requires_staging
+from harness.front_ends import is_mounted
+from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
-from harness.programs import assert_error, run_command
+from harness.programs import RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
 
 # Root stages an output of the larger size in a tmpfs.
@@ -100,6 +103,86 @@ def test_publish_is_refused_while_a_script_keeps_appending(cluster, size):
         expected_text = (directory / "a").read_text()
         cluster.run("unmount", directory, "--publish")
     assert read_files(cluster, "--volume", "artifact", "ro") == expected_text
+
+
+@pytest.mark.parametrize("size, first_write", [
+    ("8MiB", "(echo first > $0/a)"),
+    ("256MiB", "echo first > $0/a"),
+])
+def test_publish_is_refused_while_a_writer_sleeps_between_two_files(cluster, size, first_write):
+    script = f"{first_write}; echo; read line; echo second > $0/b"
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        with subprocess.Popen(
+            ["sh", "-c", script, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as writer:
+            writer.stdout.readline()
+            result = cluster.run("unmount", directory, "--publish", check=False)
+        assert f"pid={writer.pid}" in assert_error(result, "busy")
+        cluster.run("unmount", directory, "--publish")
+    assert read_files(cluster, "--volume", "artifact", "ro") == "first\nsecond\n"
+
+
+def test_publish_does_not_wait_for_a_daemon_that_is_older_than_the_mount(cluster):
+    script = "read path; echo data > $path; echo; read line"
+    with subprocess.Popen(
+        ["sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as daemon, mount_private_directory(cluster, "--output", "artifact") as directory:
+        daemon.stdin.write(bytes(directory / "a") + b"\n")
+        daemon.stdout.readline()
+        cluster.run("unmount", directory, "--publish")
+
+
+@mark_known_issue("a mount cannot tell a killed writer from one that a step has stopped")
+def test_publish_is_refused_after_a_writer_was_killed(cluster):
+    with mount_private_directory(cluster, "--output", "artifact") as directory:
+        run_command("sh", "-c", "exec > $0/a; echo first; kill -KILL $$", directory, check=False)
+        assert cluster.run("unmount", directory, "--publish", check=False).returncode != 0
+
+
+@requires_staging
+def test_publish_is_refused_for_a_writer_in_an_outer_pid_namespace(cluster, tmp_path):
+    directory = tmp_path / "output"
+    run_command("mount", "-t", "tmpfs", "--make-shared", "tmpfs", tmp_path)
+    mount = subprocess.Popen(
+        ["unshare", "--pid", "--kill-child", "--propagation", "unchanged", "--mount-proc", RAMVOL,
+         "mount", "--output", "artifact", directory, "--size", "256MiB"], env=cluster.environment,
+    )
+    try:
+        wait_until(lambda: is_mounted(directory) and os.access(directory, os.W_OK), "it was mounted")
+        device = directory.stat().st_dev
+        socket_name = f"@ramvol-publish/{os.major(device)}:{os.minor(device)}/"
+        wait_until(lambda: socket_name in Path("/proc/net/unix").read_text(), "it was ready")
+        with (directory / "a").open("w") as file:
+            wait_until(lambda: time.time() - os.fstat(file.fileno()).st_mtime > 2, "it was idle")
+            assert_error(cluster.run("unmount", directory, "--publish", check=False), "busy")
+            file.write("complete")
+        cluster.run("unmount", directory, "--publish")
+    finally:
+        mount.kill()
+        mount.wait()
+        run_command("umount", "--lazy", tmp_path)
+    assert read_files(cluster, "--volume", "artifact", "ro") == "complete"
+
+
+@pytest.mark.parametrize("options", [("--output", "a"), ("--cache", "a"), ("files",)])
+def test_writable_mount_does_not_cover_the_working_directory(cluster, tmp_path, options):
+    (tmp_path / "inner").mkdir()
+    for working_directory in (tmp_path, tmp_path / "inner"):
+        result = cluster.run(
+            "mount", *options, tmp_path, "--detach", cwd=working_directory, check=False
+        )
+        assert "working directory" in assert_error(result, "invalid_argument")
+
+
+@with_and_without_staging
+def test_publish_fails_if_a_file_was_created_beneath_the_mount(cluster, tmp_path, size):
+    script = f"""(cd /; {RAMVOL} mount --output artifact $0 --size {size} --detach)
+        touch lost; {RAMVOL} unmount $0 --publish"""
+    result = run_command(
+        "sh", "-ec", script, tmp_path, cwd=tmp_path, env=cluster.environment, check=False
+    )
+    assert result.returncode == 1 and b"beneath the mount" in result.stderr
+    assert cluster.run_json("volume", "list") == []
 
 
 def test_publish_leaves_a_shared_volume_mounted(cluster, writer):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shlex
 import signal
 import subprocess
 import sys
@@ -12,11 +13,12 @@ import pytest
 
 from harness.files import CAN_STAGE, requires_root
 from harness.guest import requires_native_speed
-from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, kill_processes, pause_processes
 from harness.waiting import wait_until
 
 SEALED_KINDS = ("seal", "cache", *(["staged"] if CAN_STAGE else []))
+# These wait for every descendant that has not called setsid().
+STRICT_KINDS = tuple(kind for kind in SEALED_KINDS if kind != "cache")
 SLOW_WRITER = "echo first; sleep 3 && echo second"
 COMPLETE_CONTENTS = b"first\nsecond\n"
 # Closes its descriptor before the first store.
@@ -93,6 +95,23 @@ def start_jobs(cluster, script, *options, kinds=(*SEALED_KINDS, "volume"), prefi
     return [Job(cluster, kind, script, *options, name=prefix + kind) for kind in kinds]
 
 
+def detach_script(script):
+    return f'setsid --fork --wait sh -c {shlex.quote(script)} "$0"'
+
+
+def make_server_script(handler):
+    return f"""(trap '{handler}' TERM; touch ready; sleep 60 & wait) &
+        until test -e ready; do sleep 0.02; done"""
+
+
+def start_server_jobs(cluster, server_script, command_script=""):
+    """The server is detached only for the kinds that require it."""
+    return [
+        *start_jobs(cluster, command_script + server_script, kinds=("cache", "volume")),
+        *start_jobs(cluster, command_script + detach_script(server_script), kinds=STRICT_KINDS),
+    ]
+
+
 @pytest.mark.parametrize("script", [
     pytest.param(f"exec 3> $0/file; ({SLOW_WRITER}) >&3 &", id="descriptor"),
     pytest.param(f"{MAPPING_WRITER} $0/file 3", id="mapping"),
@@ -105,14 +124,6 @@ def start_jobs(cluster, script, *options, kinds=(*SEALED_KINDS, "volume"), prefi
         id="computation",
     ),
     pytest.param(
-        f"""(trap '({SLOW_WRITER}) > $0/file; exit 1' TERM; touch ready; sleep 60 & wait) &
-        until test -e ready; do sleep 0.02; done""", id="slow-shutdown",
-    ),
-    pytest.param(
-        """(trap 'echo first > $0/a; sleep 4; echo second > $0/b; exit' TERM; touch ready
-        sleep 60 & wait) & until test -e ready; do sleep 0.02; done""", id="paused-shutdown",
-    ),
-    pytest.param(
         f"""exec 3> $0/file; unshare --mount --pid --fork \\
         setpriv --reuid 2001 --regid 2001 --clear-groups sh -c '{SLOW_WRITER}' >&3 &""",
         id="namespaces-and-user", marks=requires_root,
@@ -123,20 +134,30 @@ def test_job_waits_for_a_descendant_that_writes(cluster, script):
         job.assert_complete()
 
 
+@pytest.mark.parametrize("handler", [
+    f"({SLOW_WRITER}) > $0/file; exit 0", "echo first > $0/a; sleep 4; echo second > $0/b; exit 0"
+], ids=["slow", "paused"])
+def test_job_waits_for_a_server_that_saves_its_state(cluster, handler):
+    for job in start_server_jobs(cluster, make_server_script(handler)):
+        job.assert_complete()
+
+
+def test_server_that_fails_while_it_saves_its_state_costs_only_a_seal_or_an_output(cluster):
+    handler = f"({SLOW_WRITER}) > $0/file; exit 1"
+    for job in start_server_jobs(cluster, make_server_script(handler)):
+        if job.kind in STRICT_KINDS:
+            job.assert_incomplete("exit_code=1")
+        else:
+            job.assert_complete()
+
+
 @pytest.mark.parametrize("server", [
     "sleep 600", "trap '' TERM; sleep 600", "exec < $0/file; cd $0; sleep 600"
 ], ids=["plain", "ignores-sigterm", "reader"])
 def test_idle_server_costs_neither_the_output_nor_the_writer_timeout(cluster, server):
-    for job in start_jobs(cluster, f"echo data > $0/file; ({server}) &"):
+    for job in start_server_jobs(cluster, f"({server}) &", "echo data > $0/file; "):
         job.assert_complete(b"data\n")
         assert "waiting up to" not in job.log_path.read_text()
-
-
-@mark_known_issue("a sleeping descendant without a writable file is taken for an idle server")
-def test_descendant_that_sleeps_between_two_files_prevents_the_seal(cluster):
-    job = Job(cluster, "seal", "(echo first > $0/a; sleep 10; echo second > $0/b) &")
-    if job.process.wait(60) == 0:
-        job.assert_complete()
 
 
 @pytest.mark.long_fault
@@ -213,7 +234,7 @@ for _ in range(40):  # These get their signals later, which delays the answer of
         signal.sigwait([signal.SIGTERM])
         break
 ' $0/file"""
-    for job in start_jobs(cluster, script):
+    for job in start_server_jobs(cluster, script):
         job.assert_complete(b"state")
 
 

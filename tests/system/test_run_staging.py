@@ -18,10 +18,12 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, list_process_tree, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
+from harness.system_calls import LIBC
 from harness.waiting import FAILOVER_SECONDS, wait_until
 
 pytestmark = requires_staging
 SIZE_BYTES = 256 * MIB
+IN_CLOSE_NOWRITE = 0x10
 
 
 @pytest.fixture
@@ -275,7 +277,6 @@ def test_ignored_refusal_after_the_command_prevents_the_publication(cluster, dir
     assert_unpublished(cluster)
 
 
-@mark_known_issue("a tmpfs does not show the refused fallocate of a process outside the job")
 def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, directory):
     job = WaitingJob(cluster, directory)
     with (directory / "file").open("wb") as file:
@@ -287,22 +288,36 @@ def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, di
     assert job.process.wait(60) == 1
 
 
-# A child keeps the file open where /proc/PID/fd does not show it.
+@mark_known_issue("no counter of ENOSPC is attached to a writer that starts after the command")
+def test_refused_allocation_of_a_late_outside_writer_prevents_the_publication(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    with (directory / "file").open("wb"):
+        job.process.stdin.close()
+        time.sleep(1)  # Nothing shows when the job has seen its command's exit.
+        run_command("fallocate", "--length", "1T", directory / "large", check=False)
+
+    assert job.process.wait(60) == 1
+
+
+# A detached child, which has changed nothing, keeps the file open where /proc/PID/fd does not show
+# it.
 HIDDEN_WRITER_SCRIPT = """
 import ctypes, os, socket, sys, threading, time
+with open(sys.argv[1] + "/file", "wb") as file:
+    file.write(b"partial")
 reader, writer = os.pipe()
 command_id = os.getpid()
 if os.fork() != 0:
     os.read(reader, 1)
     sys.exit()
+os.setsid()
 holder, is_late = sys.argv[2], sys.argv[3] == "late"
 if is_late:
     os.write(writer, b"x")
     while os.getppid() == command_id:
         pass
     time.sleep(0.1)
-descriptor = os.open(sys.argv[1] + "/file", os.O_CREAT | os.O_WRONLY)
-os.write(descriptor, b"partial")
+descriptor = os.open(sys.argv[1] + "/file", os.O_WRONLY)
 if holder == "socket":
     sockets = socket.socketpair()
     socket.send_fds(sockets[0], [b"x"], [descriptor])
@@ -325,6 +340,82 @@ def test_killed_writer_that_proc_does_not_show_prevents_the_publication(
 
     assert (result.returncode, b"still being written" in result.stderr) == (1, True), result.stderr
     assert_unpublished(cluster)
+
+
+METADATA_SCRIPT = """
+import os, sys
+for index in range(17_000):
+    os.mknod(f"{sys.argv[1]}/{index}")
+    os.setxattr(f"{sys.argv[1]}/{index}", "user.a", bytes(16_000))
+"""
+
+
+def test_tree_beyond_the_limit_on_metadata_is_not_published(start_cluster, tmp_path):
+    cluster = start_cluster(3, "3GiB")
+    command = (sys.executable, "-c", METADATA_SCRIPT, tmp_path)
+    result = cluster.run("run", "--output", f"out:{tmp_path}", "--", *command, check=False)
+
+    assert "the metadata of inode_count=" in assert_error(result, "no_space")
+    assert_unpublished(cluster)
+
+
+def test_reader_of_a_removed_file_does_not_delay_the_publication(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    run_command("sh", "-ec", "echo data > file; head -c 4M /dev/zero > log", cwd=directory)
+    wait_until(lambda: get_stored_bytes(cluster) >= 3 * MIB, "the log was uploaded")
+    with (directory / "log").open():
+        run_command("rm", directory / "log")
+        assert job.finish_command()[0] == 0, job.log_path.read_text()
+
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert [path.read_text() for path in reader.path.iterdir()] == ["data\n"]
+
+
+def test_writer_during_the_import_of_a_tree_that_stays_writable_fails_the_job(cluster, directory):
+    job = WaitingJob(cluster, directory)
+    run_step("import os, sys; os.mknod(sys.argv[1])", directory / "file")  # No upload opens it.
+    run_command("touch", directory / "log")
+    with open(LIBC.inotify_init(), "rb", buffering=0) as events, (directory / "log").open():
+        LIBC.inotify_add_watch(events.fileno(), bytes(directory / "file"), IN_CLOSE_NOWRITE)
+        with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
+            run_command("rm", directory / "log")
+            job.process.stdin.close()
+            events.read(4096)  # The job has found that the file is not open for writing.
+            writer = (directory / "file").open("wb")
+        with writer:
+            exit_code = job.process.wait(60)
+
+    assert (exit_code, "outside the job" in job.log_path.read_text()) == (1, True)
+    assert_unpublished(cluster)
+
+
+# Runs the rest of its arguments with a seccomp filter that refuses one system call.
+SECCOMP_SCRIPT = """
+import ctypes, errno, os, struct, sys
+instructions = struct.pack(
+    "HBBI" * 4, 0x20, 0, 0, 0,  # Load the number of the call.
+    0x15, 0, 1, int(sys.argv[1]), 0x06, 0, 0, 0x50000 | errno.ENOSYS, 0x06, 0, 0, 0x7FFF0000,
+)
+buffer = ctypes.create_string_buffer(instructions)
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(buffer)), 0, 0) == 0
+os.execv(sys.argv[2], sys.argv[2:])
+"""
+MOUNT_CALL_NUMBERS = {"open_tree": 428, "move_mount": 429, "fspick": 433, "mount_setattr": 442}
+
+
+def test_output_is_not_staged_if_a_filter_refuses_a_mount_call(cluster, directory):
+    for name, number in MOUNT_CALL_NUMBERS.items():
+        cluster.command_prefix = [sys.executable, "-c", SECCOMP_SCRIPT, str(number)]
+        result = run_job(cluster, directory, "stat", "-f", "--format=%T", directory, name=name)
+
+        assert b"fuse" in result.stdout, name
+        assert not is_mounted(directory)
+
+
+def test_output_is_not_staged_if_the_files_of_other_users_cannot_be_seen(cluster, directory):
+    cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+
+    assert b"fuse" in run_job(cluster, directory, "stat", "-f", "--format=%T", directory).stdout
 
 
 def test_limit_on_inodes_follows_their_use(cluster, directory):

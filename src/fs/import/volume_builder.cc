@@ -61,12 +61,12 @@ bool VolumeBuilder::apply_record(RecordType type, const Body& body, std::string_
 
 Result<void> VolumeBuilder::check_quota() const {
   const SpaceBudget budget{total_pages_, tree_.get_page_count(), tree_.get_metadata_bytes()};
-  if (quota_ == ImportQuota::kGuaranteedByCaller || budget.is_within_quota(/*adds_data=*/false)) {
-    return {};
-  }
   if (budget.metadata_bytes > kMaxMetadataBytes) {
     return make_error(ErrorCode::kNoSpace, "the metadata of inode_count={} exceeds the limit of {}",
                       tree_.get_inodes().size(), format_size(kMaxMetadataBytes));
+  }
+  if (quota_ == ImportQuota::kGuaranteedByCaller || budget.is_within_quota(/*adds_data=*/false)) {
+    return {};
   }
   return make_error(ErrorCode::kNoSpace, "the files so far need {}, which exceeds size={}",
                     format_size(budget.get_charged_pages() * kPageSize),

@@ -41,7 +41,7 @@ enum class ImportQuota : std::uint8_t {
   // The tree must leave the reserves of SpaceBudget free, so that a writer or a clone of the same
   // size can mount it.
   kWritable,
-  // The caller has bounded the tree with ImportCost.
+  // The caller has bounded the tree with ImportCost. The limit on metadata still applies.
   kGuaranteedByCaller,
 };
 

@@ -19,9 +19,9 @@ bool add_file_system_mark(const FileDescriptor& group, int root, std::uint64_t e
 void add_fanotify_event(Bytes event, ChangeReport& report) {
   const auto metadata = load_record<fanotify_event_metadata>(event);
   // The kernel reports the deletion of an inode when its last user has gone, which changes nothing.
-  if ((metadata.mask & ~(FAN_DELETE_SELF | FAN_ONDIR)) != 0) {
-    report.has_changes = true;
-    report.thread_id = metadata.pid;
+  if ((metadata.mask & ~(FAN_DELETE_SELF | FAN_ONDIR)) != 0 &&
+      (report.process_ids.empty() || report.process_ids.back() != metadata.pid)) {
+    report.process_ids.push_back(metadata.pid);
   }
   report.has_dropped_events |= (metadata.mask & FAN_Q_OVERFLOW) != 0;
   if ((metadata.mask & (FAN_CLOSE_WRITE | FAN_DELETE_SELF)) != 0 &&
@@ -38,7 +38,7 @@ void add_fanotify_event(Bytes event, ChangeReport& report) {
 
 Result<ChangeMonitor> ChangeMonitor::create(int root) {
   ChangeMonitor self;
-  self.group_.reset(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_FID | FAN_REPORT_TID, 0));
+  self.group_.reset(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | FAN_REPORT_FID, 0));
   if (!self.group_.is_valid() ||
       !add_file_system_mark(self.group_, root,
                             FAN_CREATE | FAN_DELETE | FAN_DELETE_SELF | FAN_MOVED_TO | FAN_ATTRIB |

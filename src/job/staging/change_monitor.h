@@ -19,10 +19,9 @@ struct FileEvent {
 };
 
 struct ChangeReport {
-  bool has_changes = false;
   bool has_dropped_events = false;
-  // Of the last change. 0 if that thread is in another PID namespace, or events were dropped.
-  pid_t thread_id = 0;
+  // Of the changes, in order. 0 for a process in another PID namespace, and for dropped events.
+  std::vector<pid_t> process_ids;
   std::vector<FileEvent> file_events;
 };
 
@@ -35,6 +34,8 @@ class ChangeMonitor {
   void watch_writes(int root);
   // Returns what has happened since the last call. Does not block.
   ChangeReport read_changes();
+  // It is readable while read_changes() has something to return.
+  [[nodiscard]] int get_descriptor() const { return group_.get(); }
   // Its close waits for a grace period of the kernel, which takes milliseconds.
   FileDescriptor take_descriptor() { return std::move(group_); }
 

@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 
 #include "base/error.h"
 #include "fuse/mount_access.h"
@@ -39,17 +38,19 @@ void RefusalCounter::watch_descendants() {
   bool has_new_thread = true;
   for (int count = 0; count < kMaxSearchCount && std::exchange(has_new_thread, false); ++count) {
     visit_descendants([&](const Descendant& descendant) {
-      std::error_code error;
-      for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", descendant.id),
-                                                      error);
-           !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
-        if (const pid_t thread_id = std::stoi(thread->path().filename());
-            thread_ids.insert(thread_id).second) {
+      for (const pid_t thread_id : descendant.list_threads()) {
+        if (thread_ids.insert(thread_id).second) {
           watch_thread(thread_id);
           has_new_thread = true;
         }
       }
     });
+  }
+}
+
+void RefusalCounter::watch_process(pid_t process_id) {
+  for (const pid_t thread_id : Descendant{.id = process_id}.list_threads()) {
+    watch_thread(thread_id);
   }
 }
 

@@ -1,4 +1,4 @@
-// Counts the system calls of this process's descendants that fail with ENOSPC, on any file system.
+// Counts the system calls of some processes that fail with ENOSPC, on any file system.
 // A tmpfs keeps no trace of a refused fallocate, or of a full file that has been removed since.
 #pragma once
 
@@ -19,6 +19,8 @@ class RefusalCounter {
   // Starts counting for the current descendants and for those that they start. While a counter is
   // open, each system call of the machine passes that tracepoint, so call this as late as possible.
   void watch_descendants();
+  // The same for the current threads of any process.
+  void watch_process(pid_t process_id);
   [[nodiscard]] bool has_counted_refusal() const;
 
   // Closing the last of them waits for an RCU grace period.

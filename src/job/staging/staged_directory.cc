@@ -7,6 +7,7 @@
 #include "base/thread.h"
 #include "job/job_completion.h"
 #include "job/job_descendants.h"
+#include "job/staging/open_writers.h"
 #include "net/boot_clock.h"
 #include "os/mount_users.h"
 
@@ -23,6 +24,12 @@ bool has_reached_limit(TmpfsCounts usage, TmpfsCounts limits) {
   return usage.page_count >= limits.page_count || usage.inode_count >= limits.inode_count;
 }
 
+Result<void> make_outside_writer_error(const std::string& directory) {
+  return make_error(ErrorCode::kSystem,
+                    "directory={} may be incomplete: a process outside the job still wrote to it",
+                    directory);
+}
+
 // Closes one descriptor or a container of them on a new thread, or else at once.
 template <typename Descriptors>
 Result<std::jthread> close_in_background(Descriptors descriptors) {
@@ -35,30 +42,37 @@ Result<std::jthread> close_in_background(Descriptors descriptors) {
 Result<std::unique_ptr<StagedDirectory>> StagedDirectory::create(
     const JobDirectoryContext& context) {
   const AttachmentInfo info = context.mount.volume->get_info();
+  const TmpfsCounts limits = compute_tmpfs_limits(info.size_bytes, {.inode_count = 1});
   Result<std::unique_ptr<StagingMount>> mount =
-      StagingMount::create(info.volume_name, context.mount.options,
-                           compute_tmpfs_limits(info.size_bytes, {.inode_count = 1}));
+      StagingMount::create(info.volume_name, context.mount.options, limits);
   RAMVOL_RETURN_IF_ERROR(mount);
   Result<RefusalCounter> refusals = RefusalCounter::create();
   RAMVOL_RETURN_IF_ERROR(refusals);
-  return ChangeMonitor::create((*mount)->get_root()).map([&](ChangeMonitor monitor) {
-    return std::make_unique<StagedDirectory>(context, std::move(*mount), std::move(monitor),
-                                             std::move(*refusals));
-  });
+  Result<ChangeMonitor> monitor = ChangeMonitor::create((*mount)->get_root());
+  RAMVOL_RETURN_IF_ERROR(monitor);
+  // A seccomp filter can refuse any of these system calls, and FUSE needs none of them.
+  RAMVOL_RETURN_IF_ERROR((*mount)->set_limits(limits));
+  auto self = std::make_unique<StagedDirectory>(context, std::move(*mount), std::move(*monitor),
+                                                std::move(*refusals));
+  RAMVOL_RETURN_IF_ERROR(self->mount_->mount_directory(context.mount.options));
+  return self;
 }
 
 StagedDirectory::StagedDirectory(JobDirectoryContext context, std::unique_ptr<StagingMount> mount,
                                  ChangeMonitor monitor, RefusalCounter refusals)
     : context_(std::move(context)),
       mount_(std::move(mount)),
+      mount_table_(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)),
       monitor_(std::move(monitor)),
-      refusals_(std::move(refusals)) {}
+      refusals_(std::move(refusals)) {
+  if (context_.is_step_output) {
+    writers_.start_tracking_steps();
+  }
+}
 
 StagedDirectory::~StagedDirectory() { end_directory(); }
 
 Result<void> StagedDirectory::prepare() {
-  mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  RAMVOL_RETURN_IF_ERROR(mount_->mount_directory(context_.mount.options));
   root_directory_.reset(openat(mount_->get_root(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!mount_table_.is_valid() || !root_directory_.is_valid()) {
     return make_system_error("open the tmpfs of directory=" + context_.mount.options.directory);
@@ -76,6 +90,7 @@ Time StagedDirectory::poll() {
   if (const Time now = loop_.get_time(); now >= poll_time_ + kStagingPollInterval) {
     poll_time_ = read_boot_clock();
     read_changes(poll_time_);
+    watch_first_change();
     update_limits();
     check_volume();
     if (pollfd table{mount_table_.get(), POLLPRI}; ::poll(&table, 1, 0) > 0) {
@@ -85,14 +100,40 @@ Time StagedDirectory::poll() {
   return poll_time_ + kStagingPollInterval;
 }
 
+// A short-lived writer can only be identified before it exits. One more read between two polls
+// identifies most of them, and does not slow a job that makes many changes.
+void StagedDirectory::watch_first_change() {
+  const int descriptor = monitor_.get_descriptor();
+  is_monitor_watched_ =
+      is_monitor_watched_ || loop_.watch_descriptor(descriptor, [this, descriptor] {
+        loop_.unwatch_descriptor(descriptor);
+        is_monitor_watched_ = false;
+        read_changes(read_boot_clock());
+      });
+}
+
+void StagedDirectory::stop_polling() {
+  loop_.remove_poller(*this);
+  if (std::exchange(is_monitor_watched_, false)) {
+    loop_.unwatch_descriptor(monitor_.get_descriptor());
+  }
+}
+
 // A tmpfs does not report a refused change, so any change that finds it full counts as one.
 void StagedDirectory::read_changes(Time change_time) const {
+  const Time previous_read_time = std::exchange(read_time_, read_boot_clock());
   ChangeReport report = monitor_.read_changes();
-  if (report.has_changes) {
-    activity_.last_change_time = change_time;
-    last_writer_id_ = report.thread_id;
+  for (const pid_t process_id : report.process_ids) {
+    writers_.record_change(process_id, previous_read_time);
+  }
+  if (report.has_dropped_events) {
+    writers_.record_lost_changes(previous_read_time);
+  }
+  if (!report.process_ids.empty()) {
+    activity_.last_change_time = std::max(activity_.last_change_time, change_time);
+    last_writer_id_ = report.process_ids.back();
     if (const auto [usage, limits] = mount_->read_state(); has_reached_limit(usage, limits)) {
-      activity_.last_refusal_time = change_time;
+      activity_.last_refusal_time = is_job_ ? read_time_ : change_time;
     }
   }
   activity_.last_writer_id = std::max(last_writer_id_, 0);
@@ -150,6 +191,17 @@ bool StagedDirectory::find_writable_file() const {
   return is_found;
 }
 
+void StagedDirectory::watch_refusals() const {
+  if (is_job_) {
+    refusals_.watch_descendants();
+  }
+  for (const pid_t id : writers_.list_writer_ids()) {
+    if (may_thread_exist(id) && has_writable_file(fmt::format("/proc/{}", id), get_device())) {
+      refusals_.watch_process(id);
+    }
+  }
+}
+
 // The first call follows the command's exit, and so the changes that it reads precede that exit.
 // Behind the gate the answer holds until the loop runs, so a handler of SIGTERM that saves its
 // state at once is not taken for a writer that the signal has interrupted.
@@ -159,9 +211,6 @@ DirectoryActivity StagedDirectory::get_activity() const {
   }
   const bool is_first_call = !std::exchange(is_watching_writes_, true);
   if (is_first_call) {
-    if (is_job_) {
-      refusals_.watch_descendants();
-    }
     monitor_.watch_writes(mount_->get_root());
     open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
   }
@@ -175,6 +224,9 @@ DirectoryActivity StagedDirectory::get_activity() const {
     next_search_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
   }
   read_changes(is_first_call ? poll_time_ : read_boot_clock());
+  if (is_first_call) {
+    watch_refusals();
+  }
   activity_.has_pending_request = open_gate_ && open_gate_->has_open_since(now);
   is_activity_current_ = open_gate_ != nullptr;
   return activity_;
@@ -197,29 +249,58 @@ Result<void> StagedDirectory::check_cancellation() const {
   return volume_error_ ? tl::unexpected(*volume_error_) : Result<void>();
 }
 
+// The remount also fails while a process only reads a removed file, or has a removed working
+// directory. A walk of the tree then shows whether a writer is among the causes.
+bool StagedDirectory::try_freeze_tree() {
+  const auto remount_tree = [this] { return mount_->freeze_files().value_or(false); };
+  if (remount_tree()) {
+    tree_state_ = TreeState::kReadOnly;
+  } else if (const Time now = read_boot_clock(); now >= next_walk_time_) {
+    if (!has_any_process_writable_file(get_device()) &&
+        !may_have_open_writer(root_directory_.get())) {
+      tree_state_ = remount_tree() ? TreeState::kReadOnly : TreeState::kUnused;
+    }
+    next_walk_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
+  }
+  return tree_state_ != TreeState::kInUse;
+}
+
+void StagedDirectory::thaw_tree() {
+  if (std::exchange(tree_state_, TreeState::kInUse) == TreeState::kReadOnly) {
+    mount_->thaw_files();
+  }
+}
+
 // The changes during this wait are part of the import, so get_activity() need not show them.
 Result<void> StagedDirectory::freeze_tree() {
   const DirectoryActivity first_activity = activity_;
   const Time start_time = read_boot_clock();
-  for (Time now = start_time; now - start_time < kFreezeTimeout; now = read_boot_clock()) {
+  for (Time now = start_time; tree_state_ == TreeState::kInUse; now = read_boot_clock()) {
     RAMVOL_RETURN_IF_ERROR(check_cancellation());
+    if (now - start_time >= kFreezeTimeout) {
+      return make_outside_writer_error(context_.mount.options.directory);
+    }
     read_changes(now);
     const bool is_quiet = !activity_.may_last_writer_exist ||
                           activity_.last_change_time == first_activity.last_change_time ||
                           now - activity_.last_change_time >= JobCompletion::kWriterQuietPeriod;
-    const Result<bool> is_frozen = is_quiet ? mount_->freeze_files() : false;
-    RAMVOL_RETURN_IF_ERROR(is_frozen);
-    if (*is_frozen) {
+    if (is_quiet && try_freeze_tree()) {
       read_changes(read_boot_clock());
       activity_.last_change_time = first_activity.last_change_time;
-      return {};
+    } else {
+      loop_.run_once(kStagingPollInterval);
     }
-    loop_.run_once(kStagingPollInterval);
   }
-  return make_error(ErrorCode::kSystem,
-                    "directory={} may be incomplete: a process outside the job still wrote to it, "
-                    "or used a removed file there",
-                    context_.mount.options.directory);
+  return {};
+}
+
+// The kernel reports the close of a writable file before it grants a lease on that file.
+Result<void> StagedDirectory::check_writable_tree() {
+  if (tree_state_ == TreeState::kUnused && (may_have_open_writer(root_directory_.get()) ||
+                                            !monitor_.read_changes().process_ids.empty())) {
+    return make_outside_writer_error(context_.mount.options.directory);
+  }
+  return {};
 }
 
 Result<void> StagedDirectory::wait_for_import() {
@@ -241,7 +322,7 @@ void StagedDirectory::remove_gate() {
   }
 }
 
-// No descendant is left, so the count is final.
+// No descendant and no writable file is left, so the count is final.
 void StagedDirectory::read_refusals() {
   if (refusals_.has_counted_refusal()) {
     activity_.last_refusal_time = read_boot_clock();
@@ -251,12 +332,14 @@ void StagedDirectory::read_refusals() {
 
 Result<CloneSummary> StagedDirectory::finish() {
   remove_gate();
-  read_refusals();
   const Result<void> result = freeze_tree().and_then([this] {
+    read_refusals();
     has_ended_ = true;
-    loop_.remove_poller(*this);
-    closing_threads_.push_back(close_in_background(monitor_.take_descriptor()));
-    return wait_for_import();
+    stop_polling();
+    if (tree_state_ == TreeState::kReadOnly) {
+      closing_threads_.push_back(close_in_background(monitor_.take_descriptor()));
+    }
+    return wait_for_import().and_then([this] { return check_writable_tree(); });
   });
   end_directory();
   return result.map([] { return CloneSummary{.is_changed = true}; });
@@ -271,7 +354,7 @@ Result<void> StagedDirectory::discard() {
 void StagedDirectory::end_directory() {
   remove_gate();
   if (!std::exchange(has_ended_, true) && importer_) {
-    loop_.remove_poller(*this);
+    stop_polling();
     std::ignore = mount_->freeze_files();
     closing_threads_.push_back(close_in_background(monitor_.take_descriptor()));
   }

@@ -14,7 +14,7 @@ namespace ramvol {
 
 class StagedDirectory : public JobDirectory, private Poller {
  public:
-  // Fails if this process or its kernel cannot provide one. Does not touch the directory.
+  // Fails if this process or its kernel cannot provide one. Otherwise mounts the tmpfs.
   static Result<std::unique_ptr<StagedDirectory>> create(const JobDirectoryContext& context);
 
   StagedDirectory(JobDirectoryContext context, std::unique_ptr<StagingMount> mount,
@@ -26,17 +26,26 @@ class StagedDirectory : public JobDirectory, private Poller {
   Result<void> discard() override;
 
   [[nodiscard]] DirectoryActivity get_activity() const override;
+  [[nodiscard]] const WriterHistory& get_writers() const override { return writers_; }
   [[nodiscard]] std::optional<Error> get_last_error() const override { return volume_error_; }
   [[nodiscard]] bool had_writable_file_at(Time time) const override;
+  bool try_freeze_tree() override;
+  void thaw_tree() override;
   [[nodiscard]] dev_t get_device() const override { return mount_->get_device(); }
   [[nodiscard]] bool is_connected() const override { return !has_ended_; }
   [[nodiscard]] bool is_unmounted() const override { return is_unmounted_; }
   [[nodiscard]] bool is_detached() const override;
 
  private:
+  // kUnused: no file is open for writing, but the use of a removed one prevents the remount.
+  enum class TreeState : std::uint8_t { kInUse, kUnused, kReadOnly };
+
   Time poll() override;
   // Updates activity_, with `change_time` for any change since the last call.
   void read_changes(Time change_time) const;
+  void watch_first_change();
+  void stop_polling();
+  void watch_refusals() const;
   void update_limits();
   void check_volume();
   [[nodiscard]] bool find_writable_file() const;
@@ -44,6 +53,8 @@ class StagedDirectory : public JobDirectory, private Poller {
   // Fails if a process still writes after a timeout.
   Result<void> freeze_tree();
   Result<void> wait_for_import();
+  // Fails if a tree that could not be made read-only may have changed during its import.
+  Result<void> check_writable_tree();
   void remove_gate();
   void read_refusals();
   void end_directory();
@@ -60,12 +71,17 @@ class StagedDirectory : public JobDirectory, private Poller {
   std::optional<Importer> importer_;
   std::optional<Error> volume_error_;
   Time poll_time_;
+  TreeState tree_state_ = TreeState::kInUse;
+  Time next_walk_time_;  // Of try_freeze_tree().
+  bool is_monitor_watched_ = false;
   bool is_unmounted_ = false;
   bool has_ended_ = false;
   // get_activity() brings these up to date.
   mutable ChangeMonitor monitor_;
   mutable RefusalCounter refusals_;  // From the command's exit.
   mutable DirectoryActivity activity_;
+  mutable WriterHistory writers_;
+  mutable Time read_time_;  // Of the last read_changes().
   mutable pid_t last_writer_id_ = -1;
   // The open and the close of each writable file that was closed after the command's exit.
   mutable std::vector<std::pair<Time, Time>> write_intervals_;

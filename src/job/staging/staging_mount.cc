@@ -152,6 +152,8 @@ Result<bool> StagingMount::freeze_files() {
   return errno == EBUSY ? Result<bool>(false) : make_system_error("remount a tmpfs read-only");
 }
 
+void StagingMount::thaw_files() { remount_file_system(root_.get(), {{"rw", ""}}); }
+
 Result<void> StagingMount::set_limits(TmpfsCounts limits) {
   return remount_file_system(root_.get(), format_limit_parameters(limits))
              ? Result<void>()

@@ -42,6 +42,7 @@ class StagingMount {
   // Makes the file system read-only in all of its mounts. Returns false, without any effect, while
   // a process has a file open for writing or mapped from such a descriptor, or uses a removed one.
   Result<bool> freeze_files();
+  void thaw_files();
   // Fails, without any effect, if the usage exceeds `limits`.
   Result<void> set_limits(TmpfsCounts limits);
   [[nodiscard]] TmpfsState read_state() const;

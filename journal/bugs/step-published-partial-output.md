@@ -1,0 +1,13 @@
+# A step published the file of a hidden or sleeping writer (partly open)
+
+**Found by** an independent tester who read public reports, and in the project's own docs.
+
+**Symptom.** The mount of a staged output could not see its writer in `/proc`, because it had another PID namespace or lacked `CAP_SYS_PTRACE`. `unmount --publish` then waited instead of answering `busy`. When the step was cancelled, the partial file was published. An output was also published while its writer slept between two files.
+
+**Cause.** An unreadable or absent entry counted as no writer. The remount, which sees every writer, came after the last check of the requester.
+
+**Fix.** The remount is now the condition for accepting the request, and is undone if the requester has gone. Each process that has changed an output must have exited. Processes that are older than the mount are exempt, because a step cannot end `dockerd`.
+
+**Tests.** `test_publish_is_refused_for_a_writer_in_an_outer_pid_namespace`, `test_publish_is_refused_while_a_writer_sleeps_between_two_files`.
+
+**Cost.** A step must stop a daemon that it has started, if that has written the output.

@@ -1,0 +1,56 @@
+# The evidence that an output is complete
+
+**Problem.** `run` published an output unless it had seen a reason not to. A process that slept with no file open, one that failed within 0.5 s of the command, and one that failed while `run` was paused all gave no such reason.
+An output and a seal cannot be repaired, so they now need evidence. A cache keeps the old rule, because its servers are meant to stay, and its tools check what they read. [The design](../../docs/design/job-completion.md) has the rules.
+
+## Which processes belong to the job
+
+| Option | Verdict |
+|---|---|
+| Wait for every descendant | `ssh-agent` would fail each job after 30 s |
+| Wait for those that have changed the output | It misses a download that has not opened its file yet, and the producer of a pipe |
+| Give the command its own session or cgroup | The first breaks terminals, and the second needs privileges |
+| **Wait for those in the command's session, and for detached ones that have changed the output** | Chosen |
+| Also exempt a detached writer that listens on a socket | It would spare sccache and Gradle an upgrade step. But a server that finishes a request after its reply looks the same, so it is no evidence |
+
+An orphan that fails while the command still runs counts only if it has changed the output. Test suites leave such orphans routinely, and the command has gone on to succeed.
+
+These are single runs with sccache 0.11.0, Gradle 9.3.1 and OpenSSH 9.2, on a loaded machine. The times are from the command's exit to that of `run`.
+
+| The job | Staged output | FUSE output | Cache |
+|---|---|---|---|
+| Leaves `ssh-agent` | Published, 0.8 s | Published, 0.6 s | Published, 0.6 s |
+| Copies the result of sccache | Published, 0.9 s | Published, 0.6 s | Published, 0.6 s |
+| Copies the result of Gradle | Published, 1.0 s | Published, 1.2 s | Published, 1.0 s |
+| Lets either write the directory | Fails after 30 s, and names the server | The same | Published, 0.6 and 1.0 s |
+| The same, and stops the server | Published, 0.1 and 0.4 s | Published, 0.1 s | Published, 0.1 s |
+| Keeps Gradle's home there | | | Published, 3.0 s. Before: lost after 30.5 s |
+
+## Who has changed the output
+
+A FUSE request names a thread that is waiting, so its session is exact. A read of `/proc/PID/stat` on the mount's thread could deadlock with an `execve`, so the mount reads only `status`, and the supervisor reads `stat`.
+
+fanotify reports a change later, when a `cp` may have exited. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Permission events for the whole job | Each `open` would wait for `run`, which is what staging avoids |
+| The process connector, or perf's records of forks | The first needs the initial namespaces, and sends every fork of the machine to every job. The second costs each fork one event per CPU |
+| Count such a change for every detached process | `ssh-agent` beside one `cp` would fail the job |
+
+So such a change counts for a detached process only if it has reaped a child, which its count of children's page faults shows, and does not listen on a socket. The cost is that an idle, detached shell loop can fail a job with a staged output.
+
+## Whose signal it was
+
+`server & ...; kill $!` must succeed, and `xz` that another process terminates must not. Both handle SIGTERM and raise it again.
+
+| Option | Verdict |
+|---|---|
+| Ignore every end by SIGTERM, or by exit code 143 | It publishes the partial archive |
+| A seccomp notification for `kill` | It [breaks setuid programs and nested jobs](seccomp-syncfs.md) |
+| A perf event on `signal_generate` | It needs root, and would be open during every job |
+| **Trace the orphans that have a handler, from the command's exit** | Chosen. It needs no privilege, and a job that waits for its processes pays nothing |
+
+It does not show the sender of a signal before that exit. The usual foreign one is the OOM killer's, which `/proc/vmstat` counts. No test covers that branch, because it needs an OOM kill on the machine.
+
+A wrong guess: after a pause of the supervisor, a signal at first counted only for a process that had changed the output. The test's writer had only inherited its descriptor, and was published. Every such signal now counts.

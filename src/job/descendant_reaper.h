@@ -1,0 +1,76 @@
+// Reaps the command and the orphans of a job, and decides which orphans have failed.
+//
+// An orphan that ends because the command has signalled it has not failed. No unprivileged
+// interface shows the sender of a past signal, so every termination signal before the command's
+// exit counts as the command's. A process that may still be handling SIGTERM at that exit is traced
+// from then on, which shows whether it gets another signal.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "job/job_descendants.h"
+
+namespace ramvol {
+
+inline constexpr int kSignalExitCodeBase = 128;
+
+// `wait_status` comes from waitpid().
+int to_shell_exit_code(int wait_status);
+
+struct CommandExit {
+  int exit_code = 0;
+  Time time;  // A lower bound, or kNever if no descendant has outlived the command.
+};
+
+class DescendantReaper {
+ public:
+  // `signals` is a signalfd for SIGCHLD and SIGCONT. Call this before the supervisor's setsid().
+  DescendantReaper(pid_t command_id, FileDescriptor signals);
+
+  // While it is readable, call reap_children().
+  [[nodiscard]] int get_descriptor() const { return signals_.get(); }
+  // Returns whether a child remains.
+  bool reap_children();
+  // The supervisor has begun to send SIGTERM.
+  void record_termination() { has_terminated_ = true; }
+
+  [[nodiscard]] const std::optional<CommandExit>& get_command_exit() const { return command_exit_; }
+  [[nodiscard]] const JobSessions& get_sessions() const { return sessions_; }
+  // Has at most kMaxDescendantRecordCount elements.
+  [[nodiscard]] const std::vector<DescendantRecord>& get_failures() const { return failures_; }
+
+ private:
+  // The masks of the signals that a process has got, or may have got, before the command's exit.
+  struct EarlySignals {
+    std::uint64_t certain_mask = 0;
+    std::uint64_t handled_mask = 0;  // It is traced, and has not got these again.
+    std::uint64_t possible_mask = 0;
+  };
+
+  // Returns whether this process was stopped since the last call.
+  bool drain_signals();
+  void record_command_exit(int wait_status);
+  void record_early_signals();
+  // Returns false if a thread may not be traced.
+  bool trace_threads(const Descendant& process, pid_t process_id);
+  void resume_tracee(pid_t thread_id, int wait_status);
+  void record_orphan_exit(DescendantRecord orphan, int wait_status);
+
+  pid_t command_id_;
+  FileDescriptor signals_;
+  JobSessions sessions_;
+  std::uint64_t initial_oom_kill_count_;
+  Time command_running_time_;  // The command had not exited by then.
+  bool was_paused_ = false;    // Since that time.
+  bool has_terminated_ = false;
+  std::optional<CommandExit> command_exit_;
+  std::map<pid_t, EarlySignals> early_signals_;  // By process id.
+  std::map<pid_t, pid_t> traced_process_ids_;    // By thread id.
+  std::vector<DescendantRecord> failures_;
+};
+
+}  // namespace ramvol

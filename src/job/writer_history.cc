@@ -1,0 +1,118 @@
+#include "job/writer_history.h"
+
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include "net/boot_clock.h"
+#include "os/mount_users.h"
+#include "os/process_status.h"
+
+namespace ramvol {
+namespace {
+
+// A record reads /proc, so a thread gets at most one in this time.
+constexpr Duration kWriterRecordInterval = 100ms;
+
+bool has_process_exited(const FileDescriptor& pidfd) {
+  pollfd descriptor{pidfd.get(), POLLIN};
+  return poll(&descriptor, 1, /*timeout=*/0) > 0;
+}
+
+}  // namespace
+
+void WriterHistory::start_tracking_steps() {
+  tracks_steps_ = true;
+  const std::vector<pid_t> ids = list_numeric_entries("/proc");
+  initial_ids_.insert(ids.begin(), ids.end());
+}
+
+void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
+  const Time now = read_boot_clock();
+  if (now >= recent_expiry_time_) {
+    recent_ids_.clear();
+    recent_expiry_time_ = now + kWriterRecordInterval;
+  }
+  if (thread_id <= 0 || !recent_ids_.insert(thread_id).second) {
+    return;
+  }
+  const pid_t session_id = getsid(thread_id);
+  if (session_id >= 0) {
+    session_times_[session_id] = now;
+  } else if (!process_times_.contains(thread_id) || unknown_writers_.contains(thread_id)) {
+    Interval& interval = unknown_writers_[thread_id];
+    interval = {std::min(interval.start_time, earliest_time), now};
+  }
+  std::optional<ProcessStatus> status =
+      is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
+  record_process(status ? status->process_id : thread_id, now);
+  while (status && !recent_ids_.contains(status->parent_id)) {
+    const pid_t group_id = status->group_id;
+    status = read_process_status(status->parent_id);
+    if (!status || status->group_id != group_id) {
+      break;
+    }
+    recent_ids_.insert(status->process_id);
+    record_process(status->process_id, now);
+  }
+}
+
+void WriterHistory::record_process(pid_t process_id, Time now) {
+  process_times_[process_id] = now;
+  if (!tracks_steps_ || initial_ids_.contains(process_id)) {
+    return;
+  }
+  if (step_processes_.size() >= prune_count_) {
+    absl::erase_if(step_processes_,
+                   [](const auto& entry) { return has_process_exited(entry.second); });
+    prune_count_ = step_processes_.size() + 16;
+  }
+  if (FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+      pidfd.is_valid()) {
+    step_processes_[process_id] = std::move(pidfd);
+  }
+}
+
+void WriterHistory::record_lost_changes(Time earliest_time) {
+  lost_changes_ = {std::min(lost_changes_.start_time, earliest_time), read_boot_clock()};
+}
+
+bool WriterHistory::has_change_by(const DescendantRecord& process) const {
+  const auto has_record = [&process](const auto& times, pid_t id) {
+    const auto entry = times.find(id);
+    return entry != times.end() && entry->second >= process.start_time;
+  };
+  return has_record(process_times_, process.id) ||
+         (process.is_detached && has_record(session_times_, process.session_id));
+}
+
+bool WriterHistory::may_have_change_by(const DescendantRecord& process, pid_t command_id) const {
+  const auto overlaps_process = [&process](const Interval& interval) {
+    return interval.end_time >= process.start_time && interval.start_time < process.end_time;
+  };
+  return overlaps_process(lost_changes_) ||
+         (process.may_have_had_children &&
+          std::ranges::any_of(unknown_writers_, [&](const auto& entry) {
+            return entry.first != command_id && overlaps_process(entry.second);
+          }));
+}
+
+std::vector<pid_t> WriterHistory::list_writer_ids() const {
+  std::vector<pid_t> ids;
+  ids.reserve(process_times_.size());
+  for (const auto& [id, time] : process_times_) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<pid_t> WriterHistory::list_step_writers() const {
+  std::vector<pid_t> ids;
+  for (const auto& [id, pidfd] : step_processes_) {
+    if (!has_process_exited(pidfd)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace ramvol

@@ -1,0 +1,57 @@
+// Which processes have changed one directory. A change also counts for the writer's session, and
+// for its ancestors in its process group, since a script can make each change in a new process.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "job/descendant_record.h"
+
+namespace ramvol {
+
+class WriterHistory {
+ public:
+  // Must precede the first change, and list_step_writers().
+  void start_tracking_steps();
+
+  // `thread_id` has made a change since `earliest_time`. It may have exited.
+  void record_change(pid_t thread_id, Time earliest_time);
+  // Any process may have made a change since `earliest_time`.
+  void record_lost_changes(Time earliest_time);
+
+  [[nodiscard]] bool has_change_by(const DescendantRecord& process) const;
+  // Returns whether a change that has no known origin can be from `process` or from one of its
+  // children. `command_id` is known to be neither.
+  [[nodiscard]] bool may_have_change_by(const DescendantRecord& process, pid_t command_id) const;
+  // An id may have been reused.
+  [[nodiscard]] std::vector<pid_t> list_writer_ids() const;
+  // Returns the writers that still run, and were started after start_tracking_steps().
+  [[nodiscard]] std::vector<pid_t> list_step_writers() const;
+
+ private:
+  struct Interval {
+    Time start_time = kNever;
+    Time end_time;
+  };
+
+  void record_process(pid_t process_id, Time now);
+
+  // The time of the last record, which tells a process from a later one with its id.
+  absl::flat_hash_map<pid_t, Time> process_times_;
+  absl::flat_hash_map<pid_t, Time> session_times_;
+  // When each writer that had exited before its record can have made changes.
+  absl::flat_hash_map<pid_t, Interval> unknown_writers_;
+  Interval lost_changes_;
+  // The threads and processes that need no further record until recent_expiry_time_.
+  absl::flat_hash_set<pid_t> recent_ids_;
+  Time recent_expiry_time_;
+  bool tracks_steps_ = false;
+  absl::flat_hash_set<pid_t> initial_ids_;                     // Of the processes before the steps.
+  absl::flat_hash_map<pid_t, FileDescriptor> step_processes_;  // The values are pidfds.
+  std::size_t prune_count_ = 0;                                // Of step_processes_.
+};
+
+}  // namespace ramvol

@@ -1,0 +1,204 @@
+"""The descendants that a job waits for, and those whose failure makes its files incomplete."""
+
+import shlex
+import sys
+import time
+
+import psutil
+import pytest
+
+from harness.guest import requires_native_speed
+from harness.known_issues import mark_known_issue
+from harness.processes import is_alive, pause_processes
+from harness.waiting import wait_until
+from test_run_completion import SEALED_KINDS, STRICT_KINDS, Job, detach_script, start_jobs
+
+UNTIL_READY = "until test -e ready; do sleep 0.02; done"
+# A shell would reap a child that exits first. This program leaves it as a zombie.
+EXIT_AFTER_CHILD = f"""exec {sys.executable} -c '
+import os; os.mknod("ready"); os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)'"""
+# Its slow handler for SIGTERM ends with the code in its argument. It writes its id into `ready`.
+HANDLER_SCRIPT = """
+import os, signal, sys, time
+def handle_signal(*_):
+    time.sleep(1)
+    exec(sys.argv[1])
+signal.signal(signal.SIGTERM, handle_signal)
+print("data", flush=True)
+with open("pid", "w") as file:
+    file.write(str(os.getpid()))
+os.rename("pid", "ready")
+time.sleep(60)
+"""
+HANDLER_ENDINGS = {
+    "exit": "os._exit(143)",
+    "raise": "signal.signal(15, signal.SIG_DFL); signal.raise_signal(15)",
+}
+# Like Gradle's daemon, it detaches, listens, and keeps a lock file open.
+SERVER_SCRIPT = """
+import os, signal, socket, sys, time
+os.setsid()
+listener = socket.create_server(("127.0.0.1", 0))
+lock_file = open(sys.argv[1] + "/lock", "wb", buffering=0)
+lock_file.write(b"data\\n")
+if sys.argv[2] == "handler":
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(143))
+open("ready", "w").close()
+time.sleep(600)
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "3GiB")
+
+
+def format_python_command(script, *arguments):
+    return " ".join((sys.executable, "-c", shlex.quote(script), *arguments))
+
+
+def start_handler(ending):
+    command = format_python_command(HANDLER_SCRIPT, shlex.quote(HANDLER_ENDINGS[ending]))
+    return f"{command} > $0/file & {UNTIL_READY}"
+
+
+def find_supervisor(job):
+    guard = next(child for child in job.process.children() if child.name() == "ramvol-guard")
+    return guard.children()[0]
+
+
+def wait_for_ready_process(job):
+    path = job.local_directory / "ready"
+    wait_until(lambda: path.exists() and path.read_text(), "the descendant had started")
+    return psutil.Process(int(path.read_text()))
+
+
+TWO_FILES = "(echo first > $0/a); touch ready; sleep 4; echo second > $0/b"
+
+
+@pytest.mark.parametrize("script", [
+    f"({TWO_FILES}) &",
+    "(sleep 3; printf 'first\\nsecond\\n' > $0/a) &",
+    detach_script(f"({TWO_FILES}) & {UNTIL_READY}"),
+    f"setsid sh -c '{TWO_FILES}' $0 & {UNTIL_READY}",
+], ids=["attached", "before-its-first-change", "detached-orphan", "detached-leader"])
+def test_job_waits_for_a_descendant_that_sleeps_between_two_files(cluster, script):
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_complete()
+
+
+@pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
+def test_job_waits_for_a_detached_script_whose_writer_has_exited_unseen(cluster):
+    job = Job(cluster, "staged", f"echo $$; cat; setsid sh -c '{TWO_FILES}' $0 & {UNTIL_READY}")
+    job.wait_for_message("\n")
+    with pause_processes([job.process]):
+        job.finish_command()
+    job.assert_complete()
+
+
+@mark_known_issue("a detached process that has changed nothing is taken for an idle server")
+def test_job_waits_for_a_detached_process_that_sleeps_before_its_first_change(cluster):
+    script = "setsid sh -c 'sleep 2; printf \"first\\nsecond\\n\" > $0/a' $0 &"
+    Job(cluster, "seal", script).assert_complete()
+
+
+@pytest.mark.long_fault
+@requires_native_speed
+def test_descendant_that_never_exits_is_named(cluster):
+    server = format_python_command(SERVER_SCRIPT.replace("time.", "lock_file.close(); time."))
+    jobs = [
+        *start_jobs(cluster, "sleep 600 &", kinds=STRICT_KINDS, prefix="attached"),
+        *start_jobs(cluster, f"{server} $0 handler & {UNTIL_READY}", kinds=STRICT_KINDS),
+    ]
+    for job in jobs:
+        job.assert_incomplete("had not exited")
+        name = "sleep" if job.name.startswith("attached") else "python"
+        assert f'may be incomplete: process="{name}' in job.log_path.read_text()
+
+
+@pytest.mark.parametrize("script", [
+    f"({UNTIL_READY}; echo first; exit 1) > $0/file & {EXIT_AFTER_CHILD}",
+    f"({UNTIL_READY}; exit 1) & {EXIT_AFTER_CHILD}",
+    "(echo first; while test -e /proc/$$; do :; done; exit 1) > $0/file &",
+    "(echo first; sleep 1; exit 143) > $0/file &",
+    """(sh -c 'echo first > $0/file; echo $$ > ready; while test -e ready; do sleep 0.02; done
+    exit 1' $0 &); until test -s ready; do sleep 0.02; done; pid=$(cat ready); rm ready
+    while test -e /proc/$pid; do sleep 0.02; done""",
+    f"setsid sh -c 'echo first > $0/file; touch ready; sleep 1; exit 1' $0 & {UNTIL_READY}",
+], ids=["zombie", "no-change", "just-after-the-exit", "143", "early-orphan", "detached"])
+def test_failed_descendant_prevents_seal_and_publication(cluster, script):
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete("a descendant then ended")
+
+
+@mark_known_issue("the shell reaps its background process, and discards the exit code")
+def test_failed_process_that_the_command_has_reaped_prevents_the_seal(cluster):
+    Job(cluster, "seal", "(echo first; exit 1) > $0/file & wait").assert_incomplete("")
+
+
+@pytest.mark.parametrize("script", [
+    """(sh -c 'echo $$ > ready; while test -e ready; do sleep 0.02; done; exit 1' &)
+    until test -s ready; do sleep 0.02; done; pid=$(cat ready); rm ready
+    while test -e /proc/$pid; do sleep 0.02; done""",
+    f"setsid sh -c 'touch ready; sleep 0.2; exit 1' & {UNTIL_READY}",
+    "sleep 60 >> $0/file & kill $!",
+    "sleep 60 >> $0/file & kill -KILL $!",
+], ids=["early-orphan", "detached", "sigterm", "sigkill"])
+def test_end_of_an_unrelated_or_signalled_descendant_is_no_failure(cluster, script):
+    for job in start_jobs(cluster, f"echo data > $0/file; {script}", kinds=STRICT_KINDS):
+        job.assert_complete(b"data\n")
+
+
+@pytest.mark.parametrize("ending", HANDLER_ENDINGS)
+def test_server_may_end_late_by_its_handler_for_the_signal_of_the_command(cluster, ending):
+    script = f"""{start_handler(ending)}; kill $!
+        while grep -q 'ShdPnd:.*4000$' /proc/$!/status; do :; done"""
+    for job in start_jobs(cluster, script):
+        job.assert_complete(b"data\n")
+
+
+@pytest.mark.parametrize("ending", HANDLER_ENDINGS)
+def test_writer_that_another_process_terminates_prevents_seal_and_publication(cluster, ending):
+    kinds = STRICT_KINDS if ending == "exit" else SEALED_KINDS
+    jobs = start_jobs(cluster, start_handler(ending), kinds=kinds)
+    for job in jobs:
+        writer = wait_for_ready_process(job)
+        wait_until(lambda: is_traced(writer), "the job had seen its command's exit")
+        writer.suspend()  # A traced process must stay stopped, and be resumed.
+        writer.terminate()
+        writer.resume()
+    for job in jobs:
+        job.assert_incomplete("exit_code=143")
+
+
+def is_traced(process):
+    with open(f"/proc/{process.pid}/status") as file:
+        return "TracerPid:\t0\n" not in file.read()
+
+
+@pytest.mark.parametrize("paused_name", ["run", "supervisor"])
+@pytest.mark.parametrize("kind", SEALED_KINDS)
+def test_pause_across_the_exit_hides_no_failed_writer(cluster, kind, paused_name):
+    script = "exec 3> $0/file; sleep 60 & echo $! > ready; exec 3>&-; echo $$; cat"
+    job = Job(cluster, kind, script)
+    writer = wait_for_ready_process(job)
+    job.wait_for_message("\n")
+    supervisor = find_supervisor(job)
+    with pause_processes([job.process if paused_name == "run" else supervisor]):
+        job.finish_command()
+        time.sleep(1)  # A cache ignores an earlier failure.
+        writer.kill()
+        if kind == "staged" or paused_name == "supervisor":  # Otherwise its close may wait.
+            wait_until(lambda: not is_alive(writer), "the writer had exited")
+    job.assert_incomplete("exit_code=137")
+
+
+def test_lock_file_of_an_idle_server_costs_a_cache_neither_its_files_nor_the_timeout(cluster):
+    script = f"{format_python_command(SERVER_SCRIPT)} $0 handler & {UNTIL_READY}"
+    for job in start_jobs(cluster, script, kinds=("cache", "volume")):
+        job.assert_complete(b"data\n")
+
+
+def test_server_that_dies_with_an_open_file_costs_the_cache(cluster):
+    script = f"{format_python_command(SERVER_SCRIPT)} $0 default & {UNTIL_READY}"
+    Job(cluster, "cache", script).assert_incomplete("exit_code=143")
