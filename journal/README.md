@@ -278,6 +278,12 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A step published the file of a hidden or sleeping writer (partly open)](bugs/step-published-partial-output.md)
 - [A mount on the working directory published an empty output](bugs/mount-covered-working-directory.md)
 - [A staged output passed the limit on metadata](bugs/staged-output-passed-metadata-limit.md)
+- [`--result-file` replaced a device node](bugs/result-file-replaced-device.md)
+- [An invalid option kept the previous result file](bugs/usage-error-kept-result-file.md)
+- [A detached mount kept its caller's descriptors](bugs/detached-mount-kept-descriptors.md)
+- [A detached mount missed a rotated secret](bugs/detached-mount-missed-rotation.md)
+- [`unmount` omitted the warning of a full cache](bugs/unmount-omitted-warning.md)
+- [An example of outputs failed as written](bugs/output-example-failed.md)
 - [Staging failed jobs that FUSE completed](bugs/staging-failed-complete-jobs.md)
 - [A slow handler or a lock file cost a complete job its files](bugs/idle-server-cost-the-cache.md)
 - [An attach failed after 14 to 16 s](bugs/late-attach-error.md)

@@ -81,6 +81,10 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
                       addresses.error().message);
   }
   RAMVOL_RETURN_IF_ERROR(validate_config(path, config));
+  // The file is read again after a rotation, when the working directory may be another.
+  if (std::error_code error; !config.secret_file.empty()) {
+    config.secret_file = std::filesystem::absolute(config.secret_file, error);
+  }
   if (const char* tenant_name = std::getenv(kTenantVariable)) {
     config.tenant_name = tenant_name;
   }

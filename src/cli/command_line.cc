@@ -116,7 +116,8 @@ std::string CommandLine::describe_usage_error(const CLI::ParseError& error) cons
 int CommandLine::run_command(int argument_count, char** arguments) {
   reserve_standard_descriptors();
   char** const end = arguments + argument_count;
-  if (char** separator = std::find(arguments, end, std::string_view("--")); separator != end) {
+  char** const separator = std::find(arguments, end, std::string_view("--"));
+  if (separator != end) {
     context_.trailing_arguments.assign(separator + 1, end);
   }
   try {
@@ -129,7 +130,11 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     execv(path.c_str(), arguments);
     return report_error(make_system_error("cannot run " + path).value());
   } catch (const CLI::ParseError& error) {
-    return report_error({ErrorCode::kInvalidArgument, describe_usage_error(error)});
+    Error usage_error{ErrorCode::kInvalidArgument, describe_usage_error(error)};
+    for (const auto& [command, handler] : usage_error_handlers_) {
+      usage_error = command->parsed() ? handler(usage_error, {arguments, separator}) : usage_error;
+    }
+    return report_error(usage_error);
   }
   // load_client_config() reads it, also in the programs that this command starts.
   if (!context_.tenant_name.empty()) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/time.h"
@@ -45,6 +46,13 @@ class CommandLine {
   void add_external_command(const std::string& path, const std::string& description,
                             const std::string& program_name);
 
+  // If the arguments of `command` are invalid, `handler` gets the error and the arguments before
+  // "--". It returns the error to report.
+  using UsageErrorHandler = std::function<Error(const Error&, std::span<char* const> arguments)>;
+  void add_usage_error_handler(const CLI::App& command, UsageErrorHandler handler) {
+    usage_error_handlers_.emplace_back(&command, std::move(handler));
+  }
+
   // Parses the arguments, runs the selected command and returns the process exit code.
   int run_command(int argument_count, char** arguments);
 
@@ -56,6 +64,7 @@ class CommandLine {
   CLI::App program_;
   CommandContext context_;
   Handler selected_handler_;
+  std::vector<std::pair<const CLI::App*, UsageErrorHandler>> usage_error_handlers_;
   std::string external_program_name_;  // Set if the selected command is external.
 };
 

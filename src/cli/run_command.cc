@@ -73,6 +73,21 @@ Result<void> handle_run(CommandContext& context, const RunOptions& options) {
   });
 }
 
+// The parser stops at its first error, which can precede --result-file.
+Error write_usage_result(const Error& error, std::span<char* const> arguments) {
+  constexpr std::string_view kPrefix = "--result-file=";
+  std::string result_path;
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
+    if (const std::string_view argument = arguments[index]; argument.starts_with(kPrefix)) {
+      result_path = argument.substr(kPrefix.size());
+    } else if (arguments[index - 1] == std::string_view("--result-file") &&
+               !argument.starts_with("--")) {
+      result_path = argument;
+    }
+  }
+  return run_job(tl::unexpected(error), result_path).error();
+}
+
 }  // namespace
 
 void add_run_command(CommandLine& command_line) {
@@ -125,6 +140,7 @@ void add_run_command(CommandLine& command_line) {
       ->type_name("PATH");
   command.add_option("COMMAND", options.parsed_command, "The command and its arguments, after --")
       ->required();
+  command_line.add_usage_error_handler(command, write_usage_result);
 }
 
 }  // namespace ramvol

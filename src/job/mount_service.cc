@@ -13,6 +13,7 @@
 #include "job/step_publication.h"
 #include "job/unmount_socket.h"
 #include "net/boot_clock.h"
+#include "os/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -48,17 +49,18 @@ class MountService {
     const bool should_publish = result && completion_.has_command_succeeded();
     result =
         combine_results(result, volumes_->unmount_all(should_publish ? &completion_ : nullptr));
+    const std::vector<CacheResult> caches = volumes_->list_caches();
+    const std::string warning = caches.empty() ? "" : caches.front().publication_warning;
     if (end_listener_) {
-      end_listener_->send_result(result);
+      end_listener_->send_result(result, warning);
     }
     if (publish_listener_) {
-      const std::vector<CacheResult> caches = volumes_->list_caches();
       publish_listener_->send_result(
           should_publish || !result
               ? result
               : make_error(ErrorCode::kNotFound, "directory={} was unmounted and discarded first",
                            request.options.directory),
-          caches.empty() ? "" : caches.front().publication_warning);
+          warning);
     }
     return result;
   }
@@ -149,13 +151,22 @@ class MountService {
   bool is_publish_requested_ = false;
 };
 
-// Keeps neither the caller's pipes open nor its working directory busy.
-Result<void> detach_from_parent(const FileDescriptor& socket) {
+// Those that this process has opened itself have FD_CLOEXEC.
+std::vector<int> list_inherited_descriptors() {
+  std::vector<int> descriptors = list_numeric_entries("/proc/self/fd");
+  std::erase_if(descriptors, [](int descriptor) { return fcntl(descriptor, F_GETFD) != 0; });
+  return descriptors;
+}
+
+// Keeps neither the caller's pipes and locks open nor its working directory busy. Until now a path
+// such as that of --config could lead through one of `inherited_descriptors`.
+Result<void> detach_from_parent(const FileDescriptor& socket,
+                                const std::vector<int>& inherited_descriptors) {
   const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   if (!null_device.is_valid() || chdir("/") != 0) {
     return make_system_error("detach the mount");
   }
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+  for (const int descriptor : inherited_descriptors) {
     dup2(null_device.get(), descriptor);
   }
   prctl(PR_SET_PDEATHSIG, 0);
@@ -170,6 +181,7 @@ Result<void> serve_mount(const std::string& config_path, const MountRequest& req
 }
 
 Result<int> serve_detached_mount(const std::string& config_path, const MountRequest& request) {
+  const std::vector<int> inherited_descriptors = list_inherited_descriptors();
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
   std::signal(SIGCHLD, SIG_DFL);  // SIG_IGN would discard the exit code.
@@ -183,8 +195,9 @@ Result<int> serve_detached_mount(const std::string& config_path, const MountRequ
     HelperThread::omit_standard_streams();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
     return MountService()
-        .serve_until_stopped(config_path, request,
-                             [&] { return detach_from_parent(sockets->second); })
+        .serve_until_stopped(
+            config_path, request,
+            [&] { return detach_from_parent(sockets->second, inherited_descriptors); })
         .map([] { return 0; });
   }
   sockets->second.reset();

@@ -1,5 +1,7 @@
 #include "job/result_file.h"
 
+#include <sys/stat.h>
+
 #include "base/error.h"
 #include "base/json.h"
 #include "base/small_file.h"
@@ -13,6 +15,11 @@ Result<ResultFile> ResultFile::prepare(const std::filesystem::path& path) {
   ResultFile file;
   file.directory_ = std::move(*directory);
   file.path_ = file.directory_.get_mount_target() / path.filename();
+  if (struct stat status{}; lstat(file.path_.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--result-file {:?} would be replaced, but is not a regular file",
+                      path.string());
+  }
   if ((unlink(file.path_.c_str()) != 0 && errno != ENOENT) ||
       access(file.path_.parent_path().c_str(), W_OK) != 0) {
     return make_error(ErrorCode::kInvalidArgument, "cannot replace --result-file {:?}: {}",

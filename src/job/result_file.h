@@ -29,7 +29,7 @@ struct JobResult {
 class ResultFile {
  public:
   // Removes the result of an earlier run, and keeps the directory open, so that the job cannot
-  // redirect the file.
+  // redirect the file. Refuses a `path` that exists and is not a regular file.
   static Result<ResultFile> prepare(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_directory() const {

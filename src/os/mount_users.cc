@@ -1,5 +1,6 @@
 #include "os/mount_users.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -110,7 +111,7 @@ bool has_any_process_writable_file(dev_t device) {
 std::vector<pid_t> list_numeric_entries(const std::filesystem::path& directory) {
   std::vector<pid_t> ids;
   has_matching_entry(directory, [&ids](const std::filesystem::path& path) {
-    if (const auto id = static_cast<pid_t>(std::strtol(path.filename().c_str(), nullptr, 10))) {
+    if (int id = 0; absl::SimpleAtoi(path.filename().native(), &id)) {
       ids.push_back(id);
     }
     return false;

@@ -32,7 +32,8 @@ bool is_used_by_another_process(dev_t device);
 bool has_writable_file(const std::filesystem::path& process_directory, dev_t device);
 bool has_any_process_writable_file(dev_t device);
 
-// Returns the ids in /proc or in /proc/PID/task, or those that were read before an error.
+// Returns the numbers in a directory such as /proc or /proc/PID/fd, or those that were read before
+// an error.
 std::vector<pid_t> list_numeric_entries(const std::filesystem::path& directory);
 
 // Returns whether that thread exists. 0 stands for one outside this PID namespace, and -1 for none.

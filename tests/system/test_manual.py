@@ -1,4 +1,4 @@
-"""The commands of the README. test_package.py runs those of the recipes."""
+"""The commands of the README and of outputs.md. test_package.py runs those of the recipes."""
 
 import os
 import re
@@ -26,3 +26,14 @@ def test_readme_commands(cluster_directory_factory):
         run_command(RAMVOL, "cluster", "down", "--dir", directory / "cluster", check=False)
     assert "the cluster is stopped" in output and "healthy" in output
     assert re.search(r"Hits: +1 / +2", output), output
+
+
+def test_output_commands(start_cluster, tmp_path):
+    cluster = start_cluster(3, "5GiB")
+    (tmp_path / "Makefile").write_text("install:\n\tmkdir src; cd src; touch $(DESTDIR)/app\n")
+    scripts = {"test.sh": "test -e $1/app", "build.sh": "touch $1/app", "npm": "touch out/app"}
+    for name, script in scripts.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    path = f"{tmp_path}:{RAMVOL.parent}:{os.environ['PATH']}"
+    run_script(read_commands("docs/outputs.md"), tmp_path, cluster.environment | {"PATH": path})

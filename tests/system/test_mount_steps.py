@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import select
 import subprocess
 import time
 from pathlib import Path
@@ -148,7 +149,7 @@ def test_publish_is_refused_for_a_writer_in_an_outer_pid_namespace(cluster, tmp_
          "mount", "--output", "artifact", directory, "--size", "256MiB"], env=cluster.environment,
     )
     try:
-        wait_until(lambda: is_mounted(directory) and os.access(directory, os.W_OK), "it was mounted")
+        wait_until(lambda: is_mounted(directory) and os.access(directory, os.W_OK), "it had begun")
         device = directory.stat().st_dev
         socket_name = f"@ramvol-publish/{os.major(device)}:{os.minor(device)}/"
         wait_until(lambda: socket_name in Path("/proc/net/unix").read_text(), "it was ready")
@@ -246,3 +247,28 @@ def test_publish_that_is_killed_while_it_waits_for_a_writer_publishes_nothing(cl
         wait_until(lambda: count_connections() <= 0, "the mount has ended the request")
         assert directory.is_mount()
     assert cluster.run_json("volume", "list") == []
+
+
+@pytest.mark.parametrize("options", [
+    ("--output", "a", "--size", "8MiB"), ("v",), ("v", "--read-only")
+])
+def test_detached_mount_keeps_no_descriptor_of_its_caller(cluster, tmp_path, options):
+    cluster.create_volume("v")
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as pipe:
+        with open(write_descriptor, "w"):
+            cluster.run("mount", *options, tmp_path, "--detach", pass_fds=[write_descriptor])
+        try:
+            assert select.select([pipe], [], [], 10)[0]
+        finally:
+            cluster.run("unmount", tmp_path)
+
+
+def test_unmount_without_publish_prints_the_warning_of_a_full_cache(cluster):
+    with mount_private_directory(cluster, "--cache", "main", "--required") as directory:
+        (directory / "first").write_bytes(bytes(4 * MIB))
+        cluster.run("unmount", directory, "--publish")
+    with mount_private_directory(cluster, "--cache", "main", "--required") as directory:
+        with pytest.raises(OSError, match="No space"):
+            (directory / "second").write_bytes(bytes(8 * MIB))
+        assert b"key=main has left this job no space" in cluster.run("unmount", directory).stderr

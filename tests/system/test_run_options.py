@@ -1,6 +1,7 @@
 """The options of `ramvol run` that a scheduler uses: --user, --result-file and --no-create."""
 
 import json
+import os
 
 import pytest
 
@@ -65,3 +66,24 @@ def test_existing_volume_with_other_parameters_gives_a_warning(cluster):
 def test_writable_volume_cannot_be_given_twice(cluster, tmp_path):
     assert_error(run_script(cluster, "true", "--volume", f"job:{tmp_path}"), "invalid_argument")
     assert cluster.run_json("volume", "list") == []
+
+
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: path.symlink_to("/proc/self/fd/1")])
+def test_result_file_replaces_only_a_regular_file(cluster, tmp_path, create):
+    create(path := tmp_path / "result")
+    mode = path.lstat().st_mode
+    result = run_script(cluster, "true", "--size", "1MiB", "--result-file", path)
+    assert "not a regular file" in assert_error(result, "invalid_argument")
+    assert path.lstat().st_mode == mode
+
+
+def test_invalid_option_replaces_the_previous_result(cluster, tmp_path):
+    path = tmp_path / "result.json"
+    for options in (
+        ("--size", "1MiBs", "--result-file", path),
+        (f"--result-file={path}", "--sael"),
+        ("--seal=maybe", "--rm", "--result-file", path),
+    ):
+        path.write_text(json.dumps({"error": None}))
+        assert_error(run_script(cluster, "true", *options), "invalid_argument")
+        assert json.loads(path.read_text())["error"] == "invalid_argument"

@@ -120,6 +120,21 @@ def test_a_rotation_after_a_leak_ends_every_token_and_running_client(start_clust
 
 
 @pytest.mark.long_fault
+def test_a_detached_mount_reads_a_relative_secret_file_again(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    secret_path, operator = create_secret(cluster)
+    seeds = [node["address"] for node in cluster.list_nodes()]
+    (tmp_path / "client.toml").write_text(f'seeds = {seeds}\nsecret_file = "secret"\n')
+    shutil.copy(cluster.directory / "secret", tmp_path)
+    options = ("--config", "client.toml", "--output", "app", "out", "--size", "8MiB", "--detach")
+    cluster.run("mount", *options, cwd=tmp_path)
+    try:
+        shutil.copy(secret_path, tmp_path / "secret")
+        rotate_secret(cluster, secret_path, "--revoke-tokens")
+    finally:
+        operator.run("unmount", tmp_path / "out", "--publish")
+
+
 def test_a_rotation_waits_for_a_separated_node(start_cluster):
     cluster = start_cluster(3, "256MiB", uses_namespaces=True)
     secret_path, operator = create_secret(cluster)
