@@ -284,6 +284,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A detached mount missed a rotated secret](bugs/detached-mount-missed-rotation.md)
 - [`unmount` omitted the warning of a full cache](bugs/unmount-omitted-warning.md)
 - [An example of outputs failed as written](bugs/output-example-failed.md)
+- [The search for a staged output's writers blocked the event loop](bugs/staged-search-blocked-the-loop.md)
+- [A staged output ran out of descriptors](bugs/staging-exhausted-descriptors.md)
+- [An output was staged under `memory.high`](bugs/staging-ignored-memory-high.md)
 - [Staging failed jobs that FUSE completed](bugs/staging-failed-complete-jobs.md)
 - [A slow handler or a lock file cost a complete job its files](bugs/idle-server-cost-the-cache.md)
 - [An attach failed after 14 to 16 s](bugs/late-attach-error.md)

@@ -39,12 +39,16 @@ void append_children(pid_t parent_id, std::deque<ChildLink>& links) {
   }
 }
 
-std::optional<std::int64_t> read_parent_id(const FileDescriptor& process) {
-  const FileDescriptor file(openat(process.get(), "stat", O_RDONLY | O_CLOEXEC));
-  std::array<char, 256> text{};
-  return read(file.get(), text.data(), text.size() - 1) > 0
-             ? parse_stat_field(text.data(), StatField::kParentId)
-             : std::nullopt;
+// Unlike `stat`, `status` never waits for a process that waits for a mount.
+pid_t read_parent_id(const FileDescriptor& process) {
+  constexpr std::string_view kLabel = "\nPPid:";
+  const FileDescriptor file(openat(process.get(), "status", O_RDONLY | O_CLOEXEC));
+  std::array<char, 512> text{};
+  std::ignore = read(file.get(), text.data(), text.size() - 1);
+  const std::size_t position = std::string_view(text.data()).find(kLabel);
+  return position == std::string_view::npos
+             ? 0
+             : static_cast<pid_t>(std::strtol(&text[position + kLabel.size()], nullptr, 10));
 }
 
 // `states` has letters of the field `State` in /proc/ID/status.
@@ -132,8 +136,7 @@ void visit_descendants(const std::function<void(const Descendant&)>& visit) {
   for (append_children(own_id, links); !links.empty(); links.pop_front()) {
     const auto [id, parent_id] = links.front();
     const FileDescriptor process = open_process(id);
-    const std::int64_t current_parent_id =
-        parent_id == own_id ? own_id : read_parent_id(process).value_or(0);
+    const pid_t current_parent_id = parent_id == own_id ? own_id : read_parent_id(process);
     if (current_parent_id == parent_id || current_parent_id == own_id) {
       append_children(id, links);
       visit({id, current_parent_id == own_id, process.get()});

@@ -26,8 +26,10 @@ std::uint64_t read_available_memory_bytes() {
 // The pages of a tmpfs cannot be evicted, and count toward the memory limit of the job. Even a full
 // directory must leave the job nearly all of its limit, and the machine most of its free memory.
 bool has_memory_for_staging(std::uint64_t size_bytes) {
+  const HostSettings host = read_host_settings();
   return size_bytes <= read_available_memory_bytes() / 4 &&
-         std::ranges::all_of(read_host_settings().memory_limits, [&](const MemoryLimit& limit) {
+         size_bytes <= host.memory_high_bytes / 16 &&
+         std::ranges::all_of(host.memory_limits, [&](const MemoryLimit& limit) {
            return limit.cgroup.empty() || size_bytes <= limit.limit_bytes / 16;
          });
 }

@@ -1,5 +1,7 @@
 #include "job/mounted_volumes.h"
 
+#include <sys/resource.h>
+
 #include "api/temporary_volume.h"
 #include "base/error.h"
 #include "base/feature_level.h"
@@ -18,6 +20,11 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const std::string
                                                                SignalHandler signal_handler) {
   raise_thread_priority();
   close_descriptors_on_crash();
+  if (rlimit limit{};
+      getrlimit(RLIMIT_NOFILE, &limit) == 0) {  // A job's command keeps the old one.
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
   const Result<ClientConfig> config = load_client_config(config_path);
   RAMVOL_RETURN_IF_ERROR(config);
   Result<std::unique_ptr<ClientStack>> stack = ClientStack::create(*config);

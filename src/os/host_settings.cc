@@ -70,6 +70,9 @@ void apply_cgroup_limits(const fs::path& root, HostSettings& settings) {
     limits.push_back({"/", read_hierarchical_limit(hierarchy / "memory")});
   } else {
     limits = read_cgroup_limits(hierarchy, cgroup, "memory.max");
+    for (const MemoryLimit& limit : read_cgroup_limits(hierarchy, cgroup, "memory.high")) {
+      settings.memory_high_bytes = std::min(settings.memory_high_bytes, limit.limit_bytes);
+    }
     for (const MemoryLimit& limit : read_cgroup_limits(hierarchy, cgroup, "memory.swap.max")) {
       settings.swap_limit_bytes = std::min(settings.swap_limit_bytes, limit.limit_bytes);
     }

@@ -16,6 +16,7 @@ struct HostSettings {
   std::uint64_t memory_limit_bytes = 0;  // The RAM, or the lowest limit of the process's cgroups.
   std::uint64_t swap_limit_bytes = 0;    // Likewise for the swap space.
   std::uint64_t lock_limit_bytes = 0;    // The hard RLIMIT_MEMLOCK.
+  std::uint64_t memory_high_bytes = UINT64_MAX;  // The lowest memory.high of its cgroups.
   bool has_huge_pages = false;
   std::vector<MemoryLimit> memory_limits;        // Each of those that give memory_limit_bytes.
   std::filesystem::path memory_statistics_path;  // The memory.stat of the lowest limit's cgroup.

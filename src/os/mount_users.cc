@@ -102,12 +102,6 @@ bool has_writable_file(const std::filesystem::path& process_directory, dev_t dev
           has_matching_entry(process_directory / "map_files", is_writable_file));
 }
 
-bool has_any_process_writable_file(dev_t device) {
-  return has_matching_entry("/proc", [device](const std::filesystem::path& path) {
-    return std::isdigit(path.filename().native().front()) != 0 && has_writable_file(path, device);
-  });
-}
-
 std::vector<pid_t> list_numeric_entries(const std::filesystem::path& directory) {
   std::vector<pid_t> ids;
   has_matching_entry(directory, [&ids](const std::filesystem::path& path) {

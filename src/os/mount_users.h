@@ -27,10 +27,9 @@ std::optional<std::string> find_mount_table_line(const std::filesystem::path& pr
 // working directory, a descriptor or a mapping on it.
 bool is_used_by_another_process(dev_t device);
 
-// Return whether that process, or any that /proc shows, has a file on the file system open for
-// writing, or a mapping of such a file.
+// Returns whether that process has a file on the file system open for writing, or a mapping of such
+// a file. It can block while that process waits for any FUSE mount.
 bool has_writable_file(const std::filesystem::path& process_directory, dev_t device);
-bool has_any_process_writable_file(dev_t device);
 
 // Returns the numbers in a directory such as /proc or /proc/PID/fd, or those that were read before
 // an error.

@@ -10,11 +10,13 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from harness import sample_tree
 from harness.files import MIB, assert_errno, requires_staging
 from harness.front_ends import is_mounted, mount_volume
+from harness.guest import requires_guest
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, list_process_tree, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
@@ -291,7 +293,8 @@ def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, di
 @mark_known_issue("no counter of ENOSPC is attached to a writer that starts after the command")
 def test_refused_allocation_of_a_late_outside_writer_prevents_the_publication(cluster, directory):
     job = WaitingJob(cluster, directory)
-    with (directory / "file").open("wb"):
+    with subprocess.Popen(["sh", "-c", "cat > file"], cwd=directory, stdin=subprocess.PIPE):
+        wait_until((directory / "file").exists, "the first writer had started")
         job.process.stdin.close()
         time.sleep(1)  # Nothing shows when the job has seen its command's exit.
         run_command("fallocate", "--length", "1T", directory / "large", check=False)
@@ -414,6 +417,92 @@ def test_output_is_not_staged_if_a_filter_refuses_a_mount_call(cluster, director
 
 def test_output_is_not_staged_if_the_files_of_other_users_cannot_be_seen(cluster, directory):
     cluster.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+
+    assert b"fuse" in run_job(cluster, directory, "stat", "-f", "--format=%T", directory).stdout
+
+
+# After SIGCONT, it holds its mmap lock until the mount has saved a mapped page.
+LOCK_HOLDER_SCRIPT = """
+import ctypes, mmap, os, signal, sys
+MAP_FIXED = 0x10
+call_mmap = ctypes.CDLL(None).mmap
+call_mmap.restype, call_mmap.argtypes = ctypes.c_long, [ctypes.c_long] * 6
+output_mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+with open(sys.argv[2], "w+b") as file:
+    file.truncate(4096)
+    address = call_mmap(0, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
+ctypes.memmove(address, b"data", 4)
+os.kill(os.getpid(), signal.SIGSTOP)
+call_mmap(address, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANON | MAP_FIXED, -1, 0)
+"""
+
+
+def block_lock_holder(holder):
+    holder.resume()
+    wait_until(lambda: "fuse" in Path(f"/proc/{holder.pid}/stack").read_text(), "it was blocked")
+
+
+def test_job_serves_its_mounts_while_it_inspects_a_blocked_descendant(cluster, directory, writer):
+    script = f"""echo data > $0/file; {sys.executable} -c '{LOCK_HOLDER_SCRIPT}' $0/file $1 &
+        echo ready $!; cat"""
+    job = WaitingJob(cluster, directory, ("sh", "-c", script, directory, writer.path / "file"))
+    holder = psutil.Process(int(job.log_path.read_text().split()[1]))
+    wait_until(lambda: holder.status() == psutil.STATUS_STOPPED, "it had dirtied its mapping")
+    with pause_processes([writer.process]):
+        block_lock_holder(holder)
+        job.process.stdin.close()
+        wait_until(lambda: holder.parent().name() == "ramvol-job", "the command had exited")
+        time.sleep(0.5)  # Nothing shows when the job has begun its search.
+        run_command("cat", directory / "file", timeout=5)  # The job must allow each open.
+
+    assert job.process.wait(60) == 0, job.log_path.read_text()
+
+
+def test_publication_does_not_wait_for_a_blocked_process_of_another_job(cluster, directory, writer):
+    cluster.run("mount", "--output", "out", directory, "--size", SIZE_BYTES, "--detach")
+    run_command("sh", "-c", "echo data > file", cwd=directory)
+    holder = psutil.Popen(
+        [sys.executable, "-c", LOCK_HOLDER_SCRIPT, directory / "file", writer.path / "file"]
+    )
+    wait_until(lambda: holder.status() == psutil.STATUS_STOPPED, "it had dirtied its mapping")
+    with pause_processes([writer.process]):
+        block_lock_holder(holder)
+        cluster.run("unmount", directory, "--publish", timeout=5)
+    holder.wait()
+
+
+MANY_THREADS_SCRIPT = """
+import os, sys, threading, time
+reader, writer = os.pipe()
+with open(sys.argv[1] + "/file", "w") as file:
+    if os.fork() != 0:
+        os.read(reader, 1)
+        os._exit(0)
+    os.setsid()
+    for _ in range(150):
+        threading.Thread(target=time.sleep, args=(600,), daemon=True).start()
+    os.write(writer, b"x")
+    time.sleep(2)
+    file.write("data")
+"""
+
+
+def test_job_waits_for_a_writer_with_more_threads_than_descriptors(cluster, directory):
+    cluster.command_prefix = ["prlimit", "--nofile=128"]
+    run_job(cluster, directory, sys.executable, "-c", MANY_THREADS_SCRIPT, directory)
+
+    with mount_volume(cluster, "out", "--read-only") as reader:
+        assert (reader.path / "file").read_text() == "data"
+
+
+@requires_guest
+def test_output_is_not_staged_under_memory_high(cluster, directory):
+    if Path("/sys/fs/cgroup/memory").exists():
+        pytest.skip("needs version 2 of cgroups")
+    cgroup = Path("/sys/fs/cgroup", cluster.directory.name)
+    cgroup.mkdir()
+    (cgroup / "memory.high").write_text(str(SIZE_BYTES))
+    cluster.command_prefix = ["sh", "-c", f'echo 0 >{cgroup}/cgroup.procs && exec "$@"', "sh"]
 
     assert b"fuse" in run_job(cluster, directory, "stat", "-f", "--format=%T", directory).stdout
 

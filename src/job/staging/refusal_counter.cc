@@ -54,8 +54,12 @@ void RefusalCounter::watch_process(pid_t process_id) {
   }
 }
 
-// The thread may have exited. Its filter must precede the first count.
+// The thread may have exited. Its filter must precede the first count. The mounts keep half of the
+// descriptors.
 void RefusalCounter::watch_thread(pid_t thread_id) {
+  if (std::ssize(counters_) >= sysconf(_SC_OPEN_MAX) / 2) {
+    return;
+  }
   perf_event_attr attributes{.type = PERF_TYPE_TRACEPOINT,
                              .size = sizeof(perf_event_attr),
                              .config = tracepoint_id_,

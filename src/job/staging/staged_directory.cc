@@ -64,7 +64,7 @@ StagedDirectory::StagedDirectory(JobDirectoryContext context, std::unique_ptr<St
       mount_(std::move(mount)),
       mount_table_(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)),
       monitor_(std::move(monitor)),
-      refusals_(std::move(refusals)) {
+      idle_refusals_(std::move(refusals)) {
   if (context_.is_step_output) {
     writers_.start_tracking_steps();
   }
@@ -179,27 +179,48 @@ void StagedDirectory::check_volume() {
 
 bool StagedDirectory::is_detached() const { return !mounted_device_.is_in_mount_table(); }
 
-// A job asks many times, so only its descendants are searched. freeze_tree() finds all others.
-bool StagedDirectory::find_writable_file() const {
-  if (!is_job_) {
-    return has_any_process_writable_file(get_device());
+// freeze_tree() finds the files of all other processes. A search can take milliseconds, and behind
+// the gate only an open or a close changes its result.
+void StagedDirectory::search_descendants(Time now) const {
+  const auto take_result = [this] {
+    if (is_future_ready(descendant_search_)) {
+      has_found_writable_file_ = descendant_search_.get();
+      completed_search_time_ = search_time_;
+      next_search_time_ =
+          search_time_ + std::max(kMinSearchInterval, 10 * (read_boot_clock() - search_time_));
+    }
+  };
+  const auto has_open_since = [this](Time time) {
+    return !open_gate_ || time == Time() || open_gate_->has_open_since(time);
+  };
+  take_result();
+  if (!descendant_search_.valid() &&
+      (has_open_since(search_time_) || activity_.last_change_time >= search_time_ ||
+       now >= next_search_time_)) {
+    std::vector<pid_t> ids;
+    visit_descendants([&ids](const Descendant& descendant) { ids.push_back(descendant.id); });
+    search_time_ = now;
+    descendant_search_ = start_writable_file_search(std::move(ids), get_device());
+    take_result();
   }
-  bool is_found = false;
-  visit_descendants([&](const Descendant& descendant) {
-    is_found = is_found || has_writable_file(fmt::format("/proc/{}", descendant.id), get_device());
-  });
-  return is_found;
+  activity_.has_writable_files =
+      has_found_writable_file_ ||
+      (descendant_search_.valid() && has_open_since(completed_search_time_));
 }
 
 void StagedDirectory::watch_refusals() const {
-  if (is_job_) {
-    refusals_.watch_descendants();
-  }
-  for (const pid_t id : writers_.list_writer_ids()) {
-    if (may_thread_exist(id) && has_writable_file(fmt::format("/proc/{}", id), get_device())) {
-      refusals_.watch_process(id);
+  refusals_ = start_inspection([counter = std::move(idle_refusals_), is_job = is_job_,
+                                ids = writers_.list_writer_ids(), device = get_device()]() mutable {
+    if (is_job) {
+      counter.watch_descendants();
     }
-  }
+    for (const pid_t id : ids) {
+      if (may_thread_exist(id) && has_writable_file(fmt::format("/proc/{}", id), device)) {
+        counter.watch_process(id);
+      }
+    }
+    return std::move(counter);
+  });
 }
 
 // The first call follows the command's exit, and so the changes that it reads precede that exit.
@@ -214,14 +235,9 @@ DirectoryActivity StagedDirectory::get_activity() const {
     monitor_.watch_writes(mount_->get_root());
     open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
   }
-  // A search can take milliseconds, and behind the gate only an open or a close changes its result.
-  // A file that is closed during the search is then among the changes.
   const Time now = read_boot_clock();
-  if (!open_gate_ || open_gate_->has_open_since(search_time_) ||
-      activity_.last_change_time >= search_time_ || now >= next_search_time_) {
-    search_time_ = now;
-    activity_.has_writable_files = find_writable_file();
-    next_search_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
+  if (is_job_) {
+    search_descendants(now);  // A file that is closed during the search is among the changes.
   }
   read_changes(is_first_call ? poll_time_ : read_boot_clock());
   if (is_first_call) {
@@ -250,17 +266,21 @@ Result<void> StagedDirectory::check_cancellation() const {
 }
 
 // The remount also fails while a process only reads a removed file, or has a removed working
-// directory. A walk of the tree then shows whether a writer is among the causes.
+// directory. A walk of the tree then finds the writers of its files, and /proc those of a file that
+// has no name yet.
 bool StagedDirectory::try_freeze_tree() {
   const auto remount_tree = [this] { return mount_->freeze_files().value_or(false); };
   if (remount_tree()) {
     tree_state_ = TreeState::kReadOnly;
   } else if (const Time now = read_boot_clock(); now >= next_walk_time_) {
-    if (!has_any_process_writable_file(get_device()) &&
-        !may_have_open_writer(root_directory_.get())) {
+    const bool has_writer = may_have_open_writer(root_directory_.get());
+    next_walk_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
+    if (!has_writer && !machine_search_.valid()) {
+      machine_search_ = start_writable_file_search(list_numeric_entries("/proc"), get_device());
+    }
+    if (is_future_ready(machine_search_) && !machine_search_.get() && !has_writer) {
       tree_state_ = remount_tree() ? TreeState::kReadOnly : TreeState::kUnused;
     }
-    next_walk_time_ = now + std::max(kMinSearchInterval, 10 * (read_boot_clock() - now));
   }
   return tree_state_ != TreeState::kInUse;
 }
@@ -323,24 +343,34 @@ void StagedDirectory::remove_gate() {
 }
 
 // No descendant and no writable file is left, so the count is final.
-void StagedDirectory::read_refusals() {
-  if (refusals_.has_counted_refusal()) {
+Result<void> StagedDirectory::read_refusals() {
+  for (const Time deadline = read_boot_clock() + kFreezeTimeout; !is_future_ready(refusals_);) {
+    RAMVOL_RETURN_IF_ERROR(check_cancellation());
+    if (read_boot_clock() >= deadline) {
+      return make_outside_writer_error(context_.mount.options.directory);
+    }
+    loop_.run_once(kStagingPollInterval);
+  }
+  RefusalCounter counter = refusals_.get();
+  if (counter.has_counted_refusal()) {
     activity_.last_refusal_time = read_boot_clock();
   }
-  closing_threads_.push_back(close_in_background(refusals_.take_descriptors()));
+  closing_threads_.push_back(close_in_background(counter.take_descriptors()));
+  return {};
 }
 
 Result<CloneSummary> StagedDirectory::finish() {
+  std::ignore = get_activity();  // The first call starts the count of refusals.
   remove_gate();
-  const Result<void> result = freeze_tree().and_then([this] {
-    read_refusals();
-    has_ended_ = true;
-    stop_polling();
-    if (tree_state_ == TreeState::kReadOnly) {
-      closing_threads_.push_back(close_in_background(monitor_.take_descriptor()));
-    }
-    return wait_for_import().and_then([this] { return check_writable_tree(); });
-  });
+  const Result<void> result =
+      freeze_tree().and_then([this] { return read_refusals(); }).and_then([this] {
+        has_ended_ = true;
+        stop_polling();
+        if (tree_state_ == TreeState::kReadOnly) {
+          closing_threads_.push_back(close_in_background(monitor_.take_descriptor()));
+        }
+        return wait_for_import().and_then([this] { return check_writable_tree(); });
+      });
   end_directory();
   return result.map([] { return CloneSummary{.is_changed = true}; });
 }

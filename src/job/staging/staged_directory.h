@@ -5,6 +5,7 @@
 #include "fs/import/importer.h"
 #include "job/job_directory.h"
 #include "job/staging/open_gate.h"
+#include "job/staging/process_inspection.h"
 #include "job/staging/refusal_counter.h"
 #include "job/staging/staged_source.h"
 #include "job/staging/staging_mount.h"
@@ -48,7 +49,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   void watch_refusals() const;
   void update_limits();
   void check_volume();
-  [[nodiscard]] bool find_writable_file() const;
+  void search_descendants(Time now) const;
   [[nodiscard]] Result<void> check_cancellation() const;
   // Fails if a process still writes after a timeout.
   Result<void> freeze_tree();
@@ -56,7 +57,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   // Fails if a tree that could not be made read-only may have changed during its import.
   Result<void> check_writable_tree();
   void remove_gate();
-  void read_refusals();
+  Result<void> read_refusals();
   void end_directory();
 
   JobDirectoryContext context_;
@@ -72,20 +73,25 @@ class StagedDirectory : public JobDirectory, private Poller {
   std::optional<Error> volume_error_;
   Time poll_time_;
   TreeState tree_state_ = TreeState::kInUse;
-  Time next_walk_time_;  // Of try_freeze_tree().
+  Time next_walk_time_;               // Of try_freeze_tree().
+  std::future<bool> machine_search_;  // Of try_freeze_tree().
   bool is_monitor_watched_ = false;
   bool is_unmounted_ = false;
   bool has_ended_ = false;
   // get_activity() brings these up to date.
   mutable ChangeMonitor monitor_;
-  mutable RefusalCounter refusals_;  // From the command's exit.
+  mutable RefusalCounter idle_refusals_;
+  mutable std::future<RefusalCounter> refusals_;  // From the command's exit.
   mutable DirectoryActivity activity_;
   mutable WriterHistory writers_;
   mutable Time read_time_;  // Of the last read_changes().
   mutable pid_t last_writer_id_ = -1;
   // The open and the close of each writable file that was closed after the command's exit.
   mutable std::vector<std::pair<Time, Time>> write_intervals_;
-  mutable Time search_time_;  // Of the last find_writable_file().
+  mutable std::future<bool> descendant_search_;
+  mutable bool has_found_writable_file_ = false;
+  mutable Time search_time_;            // The start of the last search.
+  mutable Time completed_search_time_;  // The same for the last that has completed.
   mutable Time next_search_time_;
   mutable bool is_watching_writes_ = false;
   mutable std::unique_ptr<OpenGate> open_gate_;  // From the command's exit.
