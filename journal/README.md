@@ -67,6 +67,8 @@ the code of its time; [docs](../docs) describe the current product.
 - [The two copies of a file in the private mount of 0.4.0](bugs/private-mount-had-two-copies.md)
 - [In a cache, `link` failed after a delayed `unlink`](bugs/link-failed-after-delayed-unlink.md)
 - [A mapped store undid a direct write](bugs/store-undid-direct-write.md)
+- [Another thread's query let a zeroed append through](bugs/foreign-query-hid-zeroed-append.md)
+- [The writer's open issues after 0.4.0: proofs and rejected fixes](design/writer-open-issues.md)
 - [Each change visited every open, unlinked file](bugs/changes-visited-open-orphans.md)
 - [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
 - [The importer, and tar streams](design/import-and-export.md)

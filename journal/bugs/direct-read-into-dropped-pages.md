@@ -32,3 +32,12 @@ An independent, model-run test broke the first version twice:
 - The fix added [a hang](killed-writer-never-exited.md).
 
 **Tests.** `tests/system/test_file_pinned_pages.py`. Its cases `shrink` and `extend_after_store`, `test_untraceable_extension_exposes_no_store_beyond_the_previous_end` and `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` are expected to fail.
+
+## Extensions, after 0.4.0
+
+An extension that finds bytes beyond the old end no longer drops the pages. The truncation does not hold the inode's lock at its first request, so the mount runs the repair of a killed write there, which takes the lock and zeroes those bytes, and then looks again.
+Zeroing them with the notification that raises the size was rejected by reading: that thread can block behind a suspended write-back, and would then zero the page after the truncation has returned.
+The cases `extend_after_store` and `extend_after_kill` fail without this. The repair compares all cached pages of the file, and raises `IN_CLOSE_WRITE` on it.
+
+If no probe may map the file, one now calls `syncfs`, because a write-back through iomap zeroes the page beyond the size. `test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end` then passes on 7.3.0 and 7.3.11. Linux 6.1 and 6.12 do not zero.
+Each truncation of such a file starts the write-back of the whole mount.

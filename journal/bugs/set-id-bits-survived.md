@@ -29,3 +29,11 @@ That is limited to owners and to files that others may write, and it removes a p
 Any rule is wrong for one of them: it would take the bit from a member of the group, or hide `trusted.*` from a copy-up. An unseen uid 0 counts as privileged in a write too, so that root's `chown(-1, -1)` keeps the bit.
 
 Tests: `test_write_of_another_group_clears_setgid`, `test_change_through_overlayfs_clears_setgid_without_group_execute`, `test_setgid_through_overlayfs_without_root`, `test_caller_of_an_outer_pid_namespace_has_no_privileges` (the open cases of both are expected to fail) and `test_trusted_attributes_are_listed_only_with_the_capability`. The comparison with tmpfs draws every mode again.
+
+## The safe error, after 0.4.0
+
+A kept bit is a privilege, and a cleared one is not. So a caller of an outer PID namespace whose uid is not 0 and whose gid is not the file's now clears the bit also by a truncation, a `chown`, or a change that only removes setuid.
+**Cost.** A supplementary member of the group loses the bit in the same calls.
+
+Through overlayfs without root, /proc shows the caller's groups, and the doubt was only whether the request is a copy-up. A copy-up sets the size before the mode, and the owner together with the group. So a truncation, or a `chown` of only one id, is now the caller's.
+The cases `truncate`, `new-group` and `setuid` of the last two setgid tests above fail without this. `trusted.*` stays as it was: hiding it from an unseen uid 0 would make a copy-up drop those attributes.

@@ -28,6 +28,11 @@ A stress run found that after `umount -l`, the barrier's probe waited for the su
   `syncfs` waits, but a process then sleeps uninterruptibly whenever changes are deferred, and on 6.12 the job's cgroup never froze.
 - `syncfs` does not wait for mapped stores in the other two modes, or for a cache that may be published. They keep the type `fuse`, to spare them its costs. A cache counts only after exit code 0.
 - `umount -l`. No fix is possible: the kernel skips the check for references, and sends no request while a reference remains.
-- A moved mount is kept busy only if its new path resolves from the kernel's cache, since a request could go to the waiting thread itself. Its test fails in the guests, probably because their root is a network file system.
+
+## A moved mount
+
+A moved mount is kept busy only if its new path resolves from the kernel's cache, since a request could go to the waiting thread itself. Below a FUSE or network file system it does not, and the unmount lost the deferred changes.
+Opening the path on a helper thread would leave the first change unguarded until that thread has run. So such a mount now defers nothing, at the cost of a round trip for each change.
+`test_unmount_of_a_moved_mount_is_refused[True]` fails without that. [The remaining cases](../design/writer-open-issues.md) have no fix.
 
 **Tests.** `tests/system/test_file_syncfs_and_unmount.py`. The case `lazy_umount` and `test_syncfs_waits_without_a_loop_device` are expected to fail.

@@ -26,3 +26,9 @@ Using the notification for every file would also end the broken leases, the inot
 so the `sync` of any process of the machine would [lose direct reads](direct-read-into-dropped-pages.md) into any mapping. That loss now exists for the two kinds of file above. A detached mount is still skipped.
 
 A detached mount and the time beside many locks now have tests that are expected to fail: `test_syncfs_saves_the_stores_of_a_detached_mount` and `test_locks_do_not_slow_syncfs`.
+
+## A detached mount
+
+A new probe thread mounted the connection again, which waits for the superblock's lock that the `syncfs` holds. But while any file is open for writing, one probe keeps its mount.
+The others now open that thread's descriptor in /proc instead, which takes no lock, so a detached mount is written back like any other. `test_syncfs_saves_the_stores_of_a_detached_mount` fails without that.
+It is still skipped between the first writable `open` and that probe's start.

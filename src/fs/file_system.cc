@@ -636,7 +636,10 @@ bool FileSystem::commit_write(const Caller& caller, InodeId inode_id, std::uint6
                               ChangeCallback& callback) {
   const Inode* inode = get_tree().find_inode(inode_id);
   const std::uint64_t old_size = inode == nullptr ? 0 : inode->attributes.size;
-  const auto commit_part = [&](Bytes part) {
+  const auto commit_part = [&](Bytes part) -> FileResult<Commit> {
+    if (caller.refusal_error != 0) {
+      return tl::unexpected(caller.refusal_error);
+    }
     return queue_result.and_then([&] {
       return commit_change(
           caller,

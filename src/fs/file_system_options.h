@@ -61,6 +61,8 @@ struct FileSystemOptions {
   std::size_t cache_bytes = 64 * kMiB;  // For acknowledged file data.
   // Unacknowledged changes beyond this delay the calls of WriterMode::kAsync.
   std::size_t async_buffer_bytes = 128 * kMiB;
+  // While this returns false, no deferred change completes before its acknowledgement.
+  std::function<bool()> may_defer_changes = [] { return true; };
   // An orphan is kept while it is referenced. The first may report a reference that has ended
   // since the last call of the second.
   std::function<InodeUse(InodeId)> get_inode_use = [](InodeId) { return InodeUse::kUnused; };

@@ -94,6 +94,7 @@ struct Caller {
   bool has_cached_data = false;
   // Those pages can also hold mapped stores.
   bool is_file_mapped = false;
+  int refusal_error = 0;  // The write must fail with this errno value, unless it is 0.
   // The change is the kernel's write-back of mapped stores. It completes before it is acknowledged.
   bool is_page_write_back = false;
   // A read that nobody waits for yet. It yields to other traffic, and on a reader it is not

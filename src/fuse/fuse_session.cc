@@ -206,6 +206,12 @@ void FuseSession::handle_held_request(MutableBytes request) {
   fuse_session_process_buf(session_, &buffer);
 }
 
+void FuseSession::fail_request(std::uint64_t request_id, int error) {
+  fuse_out_header reply{.len = sizeof(reply), .error = -error, .unique = request_id};
+  iovec part{&reply, sizeof(reply)};
+  write_reply(get_descriptor(), &part, /*part_count=*/1, this);
+}
+
 // Fails only if the kernel has already dropped the inode or the mount.
 bool FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
   return fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0) == 0;

@@ -78,6 +78,8 @@ class FuseSession {
   // `observer` is called before each reply.
   void set_reply_observer(std::function<void()> observer) { reply_observer_ = std::move(observer); }
   void handle_held_request(MutableBytes request);
+  // Answers a held request with an errno value instead.
+  void fail_request(std::uint64_t request_id, int error);
   // Handles each FUSE_FORGET that the kernel has queued, also inside an operation. The other
   // requests that it must read for that are left to handle_request() and poll().
   void handle_queued_forgets();

@@ -154,7 +154,31 @@ FileResult<ThreadDescriptor> MountAccess::create_handle(int descriptor) const {
   }
   FileResult<ThreadDescriptor> copy = ThreadDescriptor::adopt(descriptor);
   const bool is_device = (syscall(SYS_fcntl, descriptor, F_GETFL) & O_PATH) == 0;
-  return is_device ? mount_connection(descriptor) : std::move(copy);
+  if (!is_device) {
+    return copy;
+  }
+  if (block_mount_ != nullptr) {  // Only its syncfs holds the superblock's lock until a reply.
+    const std::lock_guard lock(shared_handle_mutex_);
+    for (const std::string& path : shared_handle_paths_) {  // Its thread may just have ended.
+      if (auto handle =
+              ThreadDescriptor::adopt(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_PATH))) {
+        return handle;
+      }
+    }
+  }
+  return mount_connection(descriptor);
+}
+
+std::string MountAccess::share_handle(int handle) const {
+  std::error_code error;
+  const std::filesystem::path thread = std::filesystem::read_symlink("/proc/thread-self", error);
+  const std::lock_guard lock(shared_handle_mutex_);
+  return *shared_handle_paths_.insert(fmt::format("/proc/{}/fd/{}", thread.string(), handle)).first;
+}
+
+void MountAccess::unshare_handle(const std::string& path) const {
+  const std::lock_guard lock(shared_handle_mutex_);
+  shared_handle_paths_.erase(path);
 }
 
 FileResult<ThreadDescriptor> MountAccess::open_root(int handle) const {

@@ -11,6 +11,9 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <set>
+#include <string>
 
 #include "base/file_descriptor.h"
 #include "fuse/block_mount.h"
@@ -50,6 +53,10 @@ class MountAccess {
   // cannot be reached.
   [[nodiscard]] FileResult<ThreadDescriptor> create_handle(int descriptor) const;
   [[nodiscard]] FileResult<ThreadDescriptor> open_root(int handle) const;
+  // For a helper thread. Until the second is called with its result, create_handle() copies its
+  // `handle` instead of making a new mount, which would wait for the superblock's lock.
+  [[nodiscard]] std::string share_handle(int handle) const;
+  void unshare_handle(const std::string& path) const;
 
  private:
   MountAccess(EventLoop& loop, int fuse_descriptor)
@@ -60,6 +67,8 @@ class MountAccess {
 
   EventLoop& loop_;
   const BlockMount* block_mount_ = nullptr;
+  mutable std::mutex shared_handle_mutex_;
+  mutable std::set<std::string> shared_handle_paths_;  // Below /proc.
   int fuse_descriptor_;  // -1 unless the user is root. The other members are for other users.
   dev_t device_ = 0;
   FileDescriptor directory_;  // The clone, or else the parent of the mount point.

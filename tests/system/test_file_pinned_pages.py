@@ -31,15 +31,18 @@ IN_CLOSE_WRITE = 8
     pytest.param("shrink", b"x" * 783, marks=mark_known_issue(
         "a truncation that shrinks a file loses a concurrent direct read into its mapping"
     )),
-    pytest.param("extend_after_store", b"x" * 784 + bytes(FILE_BYTES), marks=mark_known_issue(
-        "an extension after a store beyond the end loses a concurrent direct read into the mapping"
-    )),
+    ("extend_after_store", b"x" * 784 + bytes(FILE_BYTES)),
+    ("extend_after_kill", b"x" * 784 + bytes(FILE_BYTES)),
 ], ids=lambda value: value if isinstance(value, str) else "")
 def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name, expected_tail):
     def kill_append():
         with kill_write(cluster, writer, file, b"K" * 100, FILE_BYTES):
             pass
         os.posix_fallocate(file.fileno(), 0, 2 * FILE_BYTES)
+
+    def extend_after_kill():
+        with kill_write(cluster, writer, file, b"K" * 100, FILE_BYTES):
+            file.truncate(2 * FILE_BYTES)
 
     def extend_with_lease():
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
@@ -50,6 +53,7 @@ def test_direct_read_into_a_mapping_survives(cluster, writer, reader, call_name,
         file.truncate(2 * FILE_BYTES)
 
     calls = {
+        "extend_after_kill": extend_after_kill,
         "extend_after_store": extend_after_store,
         "extend_with_lease": extend_with_lease,
         "link": lambda: os.link(file.name, writer.path / "link"),
@@ -93,7 +97,10 @@ def test_extension_exposes_no_store_beyond_the_previous_end(writer, reader, size
         assert (mount.path / "file").read_bytes() == b"SSSSS".ljust(size, b"\0")
 
 
-@mark_known_issue("if no probe can map a file, its extension exposes stores beyond the old end")
+@mark_known_issue(
+    "if no probe can map a file, its extension exposes stores beyond the old end",
+    failure="mapping[:5]", is_affected=KERNEL_VERSION < [6, 17],
+)
 def test_extension_under_a_lease_exposes_no_store_beyond_the_previous_end(writer):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)

@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import errno
+import fcntl
 import mmap
 import os
 import signal
@@ -10,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import requires_root
+from harness.files import assert_errno, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.guest import requires_guest, scale_count
@@ -21,7 +23,7 @@ from harness.mappings import (
 )
 from harness.processes import kill_processes, pause_processes
 from harness.programs import run_command
-from harness.system_calls import LIBC
+from harness.system_calls import KERNEL_VERSION, LIBC
 from harness.waiting import assert_duration_below
 
 PAGE_SIZE = 4096
@@ -37,6 +39,14 @@ def limit_background_requests(cluster, mount, limit):
         (connection / "max_background").write_text(str(limit))
     finally:
         run_command("umount", directory)
+
+
+def allow_dirty_pages(mount):
+    """A throttled store would wait for its own page's write-back, and so for a paused mount."""
+    device = mount.path.stat().st_dev
+    name = f"{os.major(device)}:{os.minor(device)}" + ("-fuseblk" if os.major(device) else "")
+    with open(f"/sys/class/bdi/{name}/min_ratio", "w") as file:
+        file.write("1")
 
 
 def read_saved_files(cluster, *names):
@@ -149,11 +159,7 @@ def test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes(wr
         while time.monotonic() < deadline:
             pass
 
-    # A throttled store would wait for its own page's write-back, and so for the paused mount.
-    device = writer.path.stat().st_dev
-    name = f"{os.major(device)}:{os.minor(device)}" + ("-fuseblk" if os.major(device) else "")
-    with open(f"/sys/class/bdi/{name}/min_ratio", "w") as file:
-        file.write("1")
+    allow_dirty_pages(writer)
     path = writer.path / "data"
     path.write_bytes(bytes(2 * PAGE_SIZE))
     with (
@@ -172,6 +178,81 @@ def test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes(wr
         assert [future.result() for future in futures] == [None, None]
         os.fsync(data.fileno())
         assert os.fstat(data.fileno()).st_mtime_ns <= os.fstat(marker.fileno()).st_mtime_ns
+
+
+@requires_guest
+@pytest.mark.skipif(KERNEL_VERSION >= [6, 16], reason="munmap waits for its write-backs")
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_marker_follows_the_stores_that_a_starved_thread_has_suspended(writer):
+    def set_priority(priority, thread_id=0):
+        os.sched_setaffinity(thread_id, [0])
+        os.sched_setscheduler(thread_id, os.SCHED_FIFO, os.sched_param(priority))
+
+    def store_and_synchronize():
+        set_priority(1)
+        other_memory[PAGE_SIZE] = 1
+        os.fsync(data.fileno())
+
+    def occupy_cpu():
+        set_priority(2)
+        writer.process.resume()
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            pass
+
+    def store_and_write_marker():
+        set_priority(3)
+        memory[0] = 1
+        mapping_stack.close()
+        marker.write(b"done")
+
+    allow_dirty_pages(writer)
+    path = writer.path / "data"
+    path.write_bytes(bytes(2 * PAGE_SIZE))
+    with (
+        open(path, "r+b") as data, open(writer.path / "marker", "wb", 0) as marker,
+        map_without_descriptor(path, 2 * PAGE_SIZE) as other_memory,
+        contextlib.ExitStack() as mapping_stack,
+    ):
+        memory = mapping_stack.enter_context(map_without_descriptor(path, PAGE_SIZE))
+        assert memory[0] == other_memory[PAGE_SIZE] == 0
+        for thread in writer.process.threads():
+            set_priority(3, thread.id)
+        with pause_processes([writer.process]):
+            pids = [fork_call(store_and_synchronize)]
+            wait_until_blocked_in(pids[0], "fuse_set_nowrite|fuse_sync_writes|fuse_fsync")
+            pids.append(fork_call(store_and_write_marker))
+            wait_until_blocked_in(pids[1], "request_wait_answer")
+            assert wait_for_exit_code(fork_call(occupy_cpu)) == 0
+        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+        os.fsync(data.fileno())
+        assert os.fstat(data.fileno()).st_mtime_ns <= os.fstat(marker.fileno()).st_mtime_ns
+
+
+@pytest.mark.skipif(KERNEL_VERSION >= [6, 16], reason="no change waits for another file's lock")
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_change_beside_a_blocked_write_to_a_mapped_file(cluster, writer, has_lease):
+    """Under a lease, no probe can show that the holder of the lock has suspended no write-back."""
+    path = writer.path / "data"
+    path.write_bytes(bytes(PAGE_SIZE))
+    (writer.path / "marker").write_bytes(b"old")
+    with (
+        map_source_file(cluster, b"data") as (mount, source), open(path, "r+b", 0) as data,
+        open(writer.path / "marker", "r+b", 0) as marker,
+    ):
+        assert marker.read() == b"old"
+        if has_lease:
+            fcntl.fcntl(data, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with pause_processes(mount.get_processes()):
+            pid = fork_call(lambda: data.write(source))
+            wait_until_blocked_in(pid, PAGE_FAULT_WAIT)
+            result = LIBC.pwrite(marker.fileno(), b"new", ctypes.c_size_t(3), ctypes.c_long(0))
+            expected = (-1, b"old") if has_lease else (3, b"new")
+            assert (result, os.pread(marker.fileno(), 3, 0)) == expected
+            if has_lease:
+                with assert_errno(errno.EINTR):
+                    (writer.path / "directory").mkdir()
+        assert wait_for_exit_code(pid) == 0
 
 
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
@@ -265,6 +346,26 @@ def test_append_survives_a_write_back_between_its_requests(cluster, writer, is_c
         store_byte(1)
     [data] = read_saved_files(cluster, "log")
     assert data.count(0) == 0 and data == b"SS" + head[2:] + tail + b"end"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < [6, 17], reason="its write-backs zero nothing")
+def test_append_survives_a_write_back_before_the_query_of_another_thread(cluster, writer):
+    """Each write begins with that query, but getxattr() and a truncation need no lock for it."""
+    path, head, tail = writer.path / "log", b"h" * 4000, b"t" * (PAGE_SIZE - 4000)
+    path.write_bytes(head)
+    with (
+        map_source_file(cluster, b"end") as (mount, source), open(path, "a+b", 0) as log,
+        mmap.mmap(log.fileno(), 0) as mapping,
+    ):
+        assert mapping[:] == head
+        with pause_processes(mount.get_processes()):
+            pid = fork_call(lambda: os.writev(log.fileno(), [tail, source]))
+            wait_until_blocked_in(pid, PAGE_FAULT_WAIT)
+            with map_without_descriptor(path, 1) as memory:
+                memory[0] = ord("S")
+            LIBC.getxattr(bytes(path), b"security.capability", None, ctypes.c_size_t(0))
+        assert wait_for_exit_code(pid) == 0
+    assert read_saved_files(cluster, "log") == [b"S" + head[1:] + tail + b"end"]
 
 
 def wait_for_fault(pid):

@@ -16,12 +16,12 @@ import pytest
 from harness.files import MIB, assert_errno, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import is_mounted, mount_volume
-from harness.guest import KERNEL_PARAMETERS, requires_guest
+from harness.guest import requires_guest
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
 from harness.processes import is_alive, kill_processes, pause_processes, read_thread_files
 from harness.programs import run_command
-from harness.system_calls import KERNEL_VERSION, LIBC, check_result
+from harness.system_calls import KERNEL_VERSION, LIBC, check_result, close_on_exit
 from harness.waiting import wait_until
 
 HAS_BLOCK_MOUNTS = KERNEL_VERSION >= [6, 18] and os.access("/dev/loop-control", os.W_OK)
@@ -44,7 +44,8 @@ def congest_connection(writer):
     """The kernel then starts no write-back for sync or syncfs."""
     device = writer.path.stat().st_dev
     connection_id = os.major(device) << 20 | os.minor(device)
-    Path(f"/sys/fs/fuse/connections/{connection_id}/congestion_threshold").write_text("0")
+    run_command("unshare", "--mount", "sh", "-ec", "mount -t fusectl none /mnt;"
+                f"echo 0 > /mnt/{connection_id}/congestion_threshold")
 
 
 SAVING_CALLS = {
@@ -98,23 +99,28 @@ def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
 
 
-@mark_known_issue(
-    "a moved mount is not kept busy below a file system that has no cached lookups",
-    is_affected="ramvol.guest" in KERNEL_PARAMETERS,
-)
-def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path):
-    source, target = tmp_path / "source", tmp_path / "moved mount"
-    source.mkdir()
-    target.mkdir()
-    process, path = spawn_in_mount_namespace(cluster, source)
-    prefix = ("nsenter", "-m", "-t", process.pid)
-    try:
+@pytest.mark.parametrize("is_below_fuse", [False, True])
+def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path, is_below_fuse):
+    """If the mount cannot find its new path in the kernel's cache, the write waits instead."""
+    with contextlib.ExitStack() as exit_stack:
+        source, target = tmp_path / "source", tmp_path / "moved mount"
+        if is_below_fuse:
+            outer_mount = mount_volume(cluster, cluster.create_volume("outer"))
+            target = exit_stack.enter_context(outer_mount).path / target.name
+        source.mkdir()
+        target.mkdir()
+        process, _ = spawn_in_mount_namespace(cluster, source)
+        executor = exit_stack.enter_context(ThreadPoolExecutor(1))
+        exit_stack.callback(process.kill)
+        prefix = ("nsenter", "-m", "-t", process.pid)
         run_command(*prefix, "mount", "--move", source, target)
-        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
-            (path.with_name(target.name) / "file").write_bytes(b"data")
+        with close_on_exit(os.open(f"/proc/{process.pid}/root{target}", os.O_PATH)) as directory:
+            exit_stack.enter_context(cluster.pause_daemons(*cluster.get_replica_nodes("files")))
+            future = executor.submit(os.mkdir, "new", dir_fd=directory)
+            has_returned = wait([future], timeout=1).done
+        if has_returned:
+            assert not is_below_fuse
             assert b"busy" in run_command(*prefix, "umount", "-c", target, check=False).stderr
-    finally:
-        process.kill()
 
 
 @mark_known_issue("without a loop device, syncfs succeeds without saving")
@@ -199,16 +205,16 @@ def test_syncfs_breaks_no_write_lease(writer):
 
 
 @requires_block_mounts
-@pytest.mark.skipif(not os.path.ismount("/sys/fs/fuse/connections"), reason="needs fusectl")
 @asynchronous
-@mark_known_issue("on a congested connection, syncfs skips the stores of a detached mount")
 def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader):
     congest_connection(writer)
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(5)
         os.fsync(file.fileno())
         with mmap.mmap(file.fileno(), 0) as mapping:
+            os.utime(file.fileno())  # It waits for a probe.
             SAVING_CALLS["lazy_umount"](writer.path)
+            time.sleep(0.3)  # An idle probe keeps its mount for 100 ms.
             mapping[:] = b"store"
             check_result(LIBC.syncfs(file.fileno()))
             with pause_processes([writer.process]):

@@ -138,10 +138,9 @@ def test_change_through_overlayfs_clears_setgid_without_group_execute(
     ("--clear-groups", WRITE_SOURCE, b"0o100666\n"),
     (f"--groups={NOBODY}", WRITE_SOURCE, b"0o102666\n"),
     ("--clear-groups", "os.open('file', os.O_WRONLY)", b"0o102666\n"),
-    pytest.param("--clear-groups", "os.truncate('file', 1)", b"0o100666\n", marks=mark_known_issue(
-        "without root, a truncation through overlayfs keeps setgid"
-    )),
-], ids=["write", "member", "copy-up", "truncate"])
+    ("--clear-groups", "os.truncate('file', 1)", b"0o100666\n"),
+    (f"--groups={NOBODY}", "os.truncate('file', 1)", b"0o102666\n"),
+], ids=["write", "member", "copy-up", "truncate", "member-truncate"])
 def test_setgid_through_overlayfs_without_root(cluster, groups, source, expected_output):
     capabilities = "+sys_admin,+dac_override,+fowner,+fsetid,+chown"
     script = """
@@ -192,13 +191,16 @@ def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
 @pytest.mark.parametrize("credentials, source, expected_output", [
     (NON_MEMBER, WRITE_SOURCE + PRINT_MODE, b"0o100666\n"),
     (ROOT_GROUP_MEMBER, WRITE_SOURCE + PRINT_MODE, b"0o102666\n"),
-    pytest.param(NON_MEMBER, "os.truncate('file', 1)" + PRINT_MODE, b"0o100666\n",
-                 marks=mark_known_issue("a truncation from an outer PID namespace keeps setgid")),
+    (NON_MEMBER, "os.truncate('file', 1)" + PRINT_MODE, b"0o100666\n"),
+    ("", "os.chown('file', 61234, 0); os.chmod('file', 0o2666); os.setgroups([]); os.setgid(61234);"
+     "os.setuid(61234); os.chown('file', -1, 61234)" + PRINT_MODE, b"0o100666\n"),
+    ("", "os.chmod('file', 0o6666); os.setgroups([]); os.setgid(61234); os.setuid(61234);"
+     + WRITE_SOURCE + PRINT_MODE, b"0o100666\n"),
     pytest.param(ROOT_GROUP_MEMBER, "os.chown('file', -1, -1)" + PRINT_MODE, b"0o102666\n",
                  marks=mark_known_issue("chown(-1, -1) from an outer PID namespace clears setgid")),
     pytest.param("--bounding-set=-sys_admin", "print(os.listxattr('file'))", b"[]\n",
                  marks=mark_known_issue("any uid 0 of an outer PID namespace lists trusted.*")),
-], ids=["setgid", "member", "truncate", "chown", "trusted"])
+], ids=["setgid", "member", "truncate", "new-group", "setuid", "chown", "trusted"])
 def test_caller_of_an_outer_pid_namespace_has_no_privileges(
     cluster, credentials, source, expected_output
 ):

@@ -521,6 +521,9 @@ void JournalWriter::await_buffer_space(Callback<void> callback) {
 }
 
 std::size_t JournalWriter::get_buffer_bytes() const {
+  if (!options_.may_defer_changes()) {
+    return 0;
+  }
   return options_.mode == WriterMode::kAsync ? options_.async_buffer_bytes : kMaxWriteBackBytes;
 }
 

@@ -30,14 +30,14 @@ std::uint64_t AppendGuard::get_file_size(InodeId inode_id) const {
 }
 
 // The last mapping can have ended between the copy and this request.
-bool AppendGuard::record_write(const Extent& range) {
+bool AppendGuard::record_write(const Extent& range, pid_t thread_id) {
   const Extent tail = get_appended_tail(range, get_file_size(range.stream_id));
   if (tail.length == 0) {
     return false;
   }
   KernelInode& inode = kernel_inodes_.get_inode(range.stream_id);
   inode.appended_tail_end = tail.offset + tail.length;
-  return inode.is_mapped() || inode.has_last_page_write_back;
+  return inode.is_mapped() || inode.last_page_write_back.follows_query(thread_id);
 }
 
 // The retrieval tells whether the write keeps the page locked, and follows earlier write-backs.
@@ -65,7 +65,8 @@ void AppendGuard::commit_append(InodeId inode_id, bool is_page_unlocked) {
     return;
   }
   if (is_page_unlocked && append.tail.back() == std::byte{0} &&
-      kernel_inodes_.get_inode(inode_id).has_last_page_write_back) {
+      kernel_inodes_.get_inode(inode_id).last_page_write_back.follows_query(
+          append.caller.thread_id)) {
     complete_append(inode_id, tl::unexpected(EINTR));
     return;
   }
@@ -92,7 +93,9 @@ void AppendGuard::complete_append(InodeId inode_id, const FileResult<FileStatus>
 
 Bytes AppendGuard::apply_append(InodeId inode_id, std::uint64_t offset, Bytes data) {
   const std::uint64_t end = offset + data.size();
-  kernel_inodes_.get_inode(inode_id).has_last_page_write_back |= end % getpagesize() != 0;
+  if (end % getpagesize() != 0) {
+    kernel_inodes_.get_inode(inode_id).last_page_write_back.record_write_back();
+  }
   const auto entry = appends_.find(inode_id);
   if (entry == appends_.end() || !entry->second.status || entry->second.tail_offset < offset ||
       entry->second.tail_offset >= end) {

@@ -37,7 +37,7 @@ class AppendGuard {
         thread_(std::move(thread)) {}
 
   // Call it for each FUSE_WRITE of a write(). Returns whether that needs the next method.
-  bool record_write(const Extent& range);
+  bool record_write(const Extent& range, pid_t thread_id);
   // Like FileSystem::write_file(). Fails with EINTR and appends nothing if the kernel may have
   // zeroed a part of `data`.
   void write_file(const Caller& caller, const Extent& range, Bytes data,

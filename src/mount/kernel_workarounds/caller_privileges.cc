@@ -85,12 +85,26 @@ bool is_empty_change(const AttributeChange& change) {
          change.modification_time.kind == TimeChange::Kind::kKeep;
 }
 
-// For a sender that /proc does not show. chown(-1, -1) sends the same request, so this is false for
-// a caller that could not clear setgid with a write or chmod.
-bool may_be_write_of_non_member(const Caller& caller, const FileStatus& status,
-                                const AttributeChange& change) {
-  return is_empty_change(change) && caller.uid != 0 && caller.gid != status.gid &&
-         (caller.uid == status.uid || (status.mode & S_IWOTH) != 0);
+// A copy-up sets the size before the mode, and always sets the owner together with the group.
+bool is_unlike_copy_up(const AttributeChange& change) {
+  return is_empty_change(change) || change.size || change.uid.has_value() != change.gid.has_value();
+}
+
+// For a sender that /proc does not show. A supplementary member of the group sends the same
+// request, and then loses the bit too. chown(-1, -1) and a write also send the same request, so
+// that one counts only for a caller that could clear setgid with a write or chmod.
+bool may_be_change_of_non_member(const Caller& caller, const FileStatus& status,
+                                 const AttributeChange& change) {
+  if (caller.uid == 0 || caller.gid == status.gid) {
+    return false;
+  }
+  if (is_empty_change(change)) {
+    return caller.uid == status.uid || (status.mode & S_IWOTH) != 0;
+  }
+  const bool removes_only_setuid =
+      change.mode && ((*change.mode ^ status.mode) & ALLPERMS) == (status.mode & S_ISUID) &&
+      (status.mode & S_ISUID) != 0;
+  return change.size || change.uid || change.gid || removes_only_setuid;
 }
 
 }  // namespace
@@ -140,7 +154,7 @@ FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeI
   if (S_ISDIR(status.mode) || (mode & (S_ISGID | S_IXGRP)) != S_ISGID || sets_only_times) {
     return change;
   }
-  if (may_be_write_of_non_member(request.get_caller(), status, change) &&
+  if (may_be_change_of_non_member(request.get_caller(), status, change) &&
       !read_status_field(thread_id, "Gid:")) {
     change.mode = mode & ~S_ISGID;
     return change;
@@ -151,7 +165,7 @@ FileResult<AttributeChange> apply_setgid_rule(const FuseRequest& request, InodeI
   }
   if (request.get_caller().gid == status.gid || !uses_own_credentials(request) ||
       has_stack_frame(thread_id, "] ovl_").value_or(false)) {
-    if (!is_change_through_overlay(thread_id).value_or(is_empty_change(change))) {
+    if (!is_change_through_overlay(thread_id).value_or(is_unlike_copy_up(change))) {
       return change;
     }
   } else if (request.get_caller().uid != status.uid &&

@@ -1,6 +1,7 @@
 // The permission rules that the kernel leaves to the mount, although a request lacks the groups
-// and capabilities that they need. Those come from /proc. A sender that it does not show, or that
-// acts with other credentials than its own, counts as privileged, except in a write.
+// and capabilities that they need. Those come from /proc. A sender that it does not show is
+// privileged only with uid 0. One that acts with other credentials than its own counts as
+// privileged, except in a change that overlayfs passes on.
 //
 // Test: the setgid cases of test_file_writer_calls.py, and test_file_permissions.py.
 // Removable once the kernel clears setgid and filters trusted.* itself, as for a local file system.

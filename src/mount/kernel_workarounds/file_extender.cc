@@ -17,9 +17,26 @@ bool FileExtender::has_cached_tail(InodeId inode_id, std::uint64_t size) const {
          mount_.kernel_inodes.get_inode(inode_id).filled_pages.contains(size / kPageSize);
 }
 
-// A later store is concurrent with the truncation, so it may count as one within the new size.
-void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
+// A later store is concurrent with the truncation, so it may count as one within the new size. The
+// truncation does not hold the inode's lock yet, unless it asks again to remove capabilities.
+void FileExtender::check_tail(InodeId inode_id, pid_t thread_id, std::uint64_t new_size,
                               const std::function<void()>& handler) {
+  inspect_tail(inode_id, thread_id, [=, this] {
+    const auto check = tail_checks_.find(thread_id);
+    if (check == tail_checks_.end() || !check->second.has_data ||
+        new_size <= mount_.file_system->get_known_status(inode_id).value_or(FileStatus()).size) {
+      handler();
+      return;
+    }
+    mount_.kernel_inodes.get_inode(inode_id).has_bytes_beyond_size = true;
+    mount_.killed_writes->repair_file_unless_locked(
+        inode_id, [=, this] { inspect_tail(inode_id, thread_id, handler); });
+  });
+}
+
+// If no probe may map the file, a write-back removes the stores beyond its size on most kernels.
+void FileExtender::inspect_tail(InodeId inode_id, pid_t thread_id,
+                                const std::function<void()>& handler) {
   const std::uint64_t size =
       mount_.file_system->get_known_status(inode_id).value_or(FileStatus()).size;
   const auto complete = [=, this, count = mount_.session->get_withdrawal_count()](int error) {
@@ -38,6 +55,9 @@ void FileExtender::check_tail(InodeId inode_id, pid_t thread_id,
         bool has_data = false;
         int error = probe.check_write_lease(inode_id);
         error = error != 0 ? error : probe.check_last_page(inode_id, size, has_data);
+        if (error != 0 && may_zero_beyond_size()) {
+          std::ignore = probe.write_back_pages();
+        }
         return has_data ? EEXIST : error;
       },
       complete);

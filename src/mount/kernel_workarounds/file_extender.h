@@ -3,8 +3,9 @@
 // If the reply to FUSE_SETATTR has another size than the kernel, that drops all pages of the file,
 // also those that a direct read is filling. So a notification raises its size first. The kernel
 // then does not zero the bytes beyond the old end either. So a probe looks for such bytes, before
-// the truncation has suspended the write-backs for which it waits. If none can, only a possible
-// killed write counts: a store beyond the end is an error of its process, and a direct read is not.
+// the truncation has suspended the write-backs for which it waits, and a repair zeroes them. If no
+// probe can look, only a possible killed write makes the kernel drop the pages: a store beyond the
+// end is an error of its process, and a direct read is not.
 //
 // Test: test_direct_read_into_a_mapping_survives.
 // Removable once fuse_do_setattr() keeps the pages of a file that grows.
@@ -33,7 +34,8 @@ class FileExtender {
   // Returns whether a file of `size` bytes ends inside a page that the kernel has filled.
   [[nodiscard]] bool has_cached_tail(InodeId inode_id, std::uint64_t size) const;
   // For the query of capabilities with which `thread_id` begins a truncation. `handler` replies.
-  void check_tail(InodeId inode_id, pid_t thread_id, const std::function<void()>& handler);
+  void check_tail(InodeId inode_id, pid_t thread_id, std::uint64_t new_size,
+                  const std::function<void()>& handler);
   // For its FUSE_SETATTR, also after a failure. `range` has been added to the file, and may be
   // empty.
   void extend_file(const Extent& range, pid_t thread_id, const std::function<void()>& handler);
@@ -54,6 +56,7 @@ class FileExtender {
     bool has_data = false;
   };
 
+  void inspect_tail(InodeId inode_id, pid_t thread_id, const std::function<void()>& handler);
   void complete_extension();
 
   EventLoop& loop_;

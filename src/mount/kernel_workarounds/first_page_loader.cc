@@ -104,7 +104,7 @@ void FirstPageLoader::inspect_call(InodeId inode_id, pid_t thread_id, const Hand
                                     FileProbes::Dependency::kNothing);
   } else if (mount_.kernel_inodes.get_inode(inode_id).is_mapped() &&
              (call.number == SYS_ftruncate || call.number == SYS_truncate)) {
-    mount_.file_extender->check_tail(inode_id, thread_id, handler);
+    mount_.file_extender->check_tail(inode_id, thread_id, call.arguments[1], handler);
   } else {
     load_first_page(inode_id, thread_id,
                     find_planned_write(thread_id, call, get_file_size(mount_, inode_id)), handler);

@@ -15,7 +15,8 @@ namespace {
 void guard_capability_query(const FuseRequest& request, InodeId inode_id) {
   WriterMount& mount = get_writer(request);
   const auto reply = [=, &mount] {
-    mount.kernel_inodes.get_inode(inode_id).has_last_page_write_back = false;
+    mount.kernel_inodes.get_inode(inode_id).last_page_write_back.record_query(
+        request.get_thread_id());
     mount.kernel_inodes.get_inode(inode_id).short_write_count = 0;
     reply_capability_length(request, inode_id);
   };
@@ -62,7 +63,8 @@ void guard_write(const FuseRequest& request, const Extent& range, Bytes data,
   if (!mount.refuses_reads) {
     populate_write_buffer(request, range);
   }
-  if (mount.refuses_reads || !mount.append_guard || !mount.append_guard->record_write(range)) {
+  if (mount.refuses_reads || !mount.append_guard ||
+      !mount.append_guard->record_write(range, request.get_thread_id())) {
     write_file_data(request, range, data, file_info.flags);
     return;
   }

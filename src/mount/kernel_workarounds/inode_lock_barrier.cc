@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "mount/writer/writer_mount.h"
@@ -12,9 +13,9 @@ namespace {
 
 // Most capability queries precede a write(), whose request makes the probe needless.
 constexpr Duration kLockProbeDelay = 200us;
-// A thread that has suspended write-backs resumes them as soon as it runs after the last reply. So
-// any later holder of the lock waits for something else, such as the lock of a held change.
-constexpr Duration kResumptionTimeout = 2s;
+// The holder of the lock may wait for something else, such as the lock of a held change. So after
+// this interval, another probe asks whether any write-back is left. It must open the file.
+constexpr Duration kWriteBackProbeInterval = 1s;
 // Exceeds the time for which a truncation can wait for a failover.
 constexpr Duration kSuspensionTimeout = 12s;
 
@@ -72,15 +73,16 @@ bool InodeLockBarrier::hold_change(const fuse_in_header& header, Bytes request) 
   const Bytes body = request.subspan(sizeof(header));
   Change change{.request_id = header.unique,
                 .locked_ids = list_locked_inodes(mount_.file_system->get_tree(), header, body),
-                .arrival_time = loop_.get_time()};
+                .arrival_time = loop_.get_time(),
+                .write_back_probe_time = loop_.get_time() + kWriteBackProbeInterval};
   const std::uint64_t start_id =
       header.opcode == FUSE_REMOVEXATTR ? header.unique : take_capability_query(header);
   change.awaited_ids = list_suspendable_inodes();
   for (const InodeId inode_id : change.locked_ids) {
     std::erase(change.awaited_ids, inode_id);
-    if (const auto entry = activities_.find(inode_id);
-        entry != activities_.end() && entry->second.unanswered_count == 0) {
-      activities_.erase(entry);
+    if (const auto entry = unanswered_counts_.find(inode_id);
+        entry != unanswered_counts_.end() && entry->second == 0) {
+      unanswered_counts_.erase(entry);
     }
   }
   if (header.opcode == FUSE_SETATTR &&
@@ -123,32 +125,35 @@ std::uint64_t InodeLockBarrier::take_capability_query(const fuse_in_header& head
 }
 
 void InodeLockBarrier::record_activity(const fuse_in_header& header) {
-  ++activities_[header.nodeid].unanswered_count;
+  ++unanswered_counts_[header.nodeid];
   inode_ids_by_request_[header.unique] = header.nodeid;
 }
 
 void InodeLockBarrier::record_reply(std::uint64_t request_id) {
   if (const auto entry = inode_ids_by_request_.extract(request_id)) {
-    Activity& activity = activities_.at(entry.mapped());
-    --activity.unanswered_count;
-    activity.last_reply_time = loop_.get_time();
+    --unanswered_counts_.at(entry.mapped());
   }
   mount_.write_back_barrier->record_reply(request_id);
 }
 
-// A truncation whose thread was killed leaves only its query.
+// A truncation whose thread was killed leaves only its query. That needs one last look at the lock.
 std::vector<InodeId> InodeLockBarrier::list_suspendable_inodes() {
   const Time expired_time = loop_.get_time() - kSuspensionTimeout;
-  std::erase_if(queries_, [&](const CapabilityQuery& query) { return query.time < expired_time; });
-  absl::erase_if(activities_, [&](const auto& entry) {
-    return entry.second.unanswered_count == 0 && entry.second.last_reply_time < expired_time;
+  std::erase_if(queries_, [&](const CapabilityQuery& query) {
+    if (query.time < expired_time) {
+      unanswered_counts_.try_emplace(query.inode_id);
+    }
+    return query.time < expired_time;
+  });
+  absl::erase_if(unanswered_counts_, [&](const auto& entry) {
+    return entry.second == 0 && !mount_.kernel_inodes.get_inode(entry.first).is_mapped();
   });
   std::vector<InodeId> inode_ids;
-  inode_ids.reserve(queries_.size() + activities_.size());
+  inode_ids.reserve(queries_.size() + unanswered_counts_.size());
   for (const CapabilityQuery& query : queries_) {
     inode_ids.push_back(query.inode_id);
   }
-  for (const auto& [inode_id, activity] : activities_) {
+  for (const auto& [inode_id, count] : unanswered_counts_) {
     inode_ids.push_back(inode_id);
   }
   remove_unmapped_inodes(inode_ids);
@@ -161,42 +166,65 @@ void InodeLockBarrier::remove_unmapped_inodes(std::vector<InodeId>& inode_ids) c
                 [this](InodeId id) { return !mount_.kernel_inodes.get_inode(id).is_mapped(); });
 }
 
-Time InodeLockBarrier::get_deadline(const Change& change) const {
-  Time last_time = change.arrival_time;
-  for (const InodeId inode_id : change.awaited_ids) {
-    if (const auto entry = activities_.find(inode_id); entry != activities_.end()) {
-      const auto& [unanswered_count, reply_time] = entry->second;
-      last_time = std::max(last_time, unanswered_count > 0 ? loop_.get_time() : reply_time);
+void InodeLockBarrier::end_waits(InodeId inode_id, std::uint64_t last_request_id) {
+  for (Change& change : held_changes_) {
+    if (change.request_id <= last_request_id) {
+      std::erase(change.awaited_ids, inode_id);
     }
   }
-  return std::min(last_time + kResumptionTimeout, change.arrival_time + kSuspensionTimeout);
+  loop_.request_poll();
 }
 
 // The probe's FUSE_SETATTR ends the waits. EPERM comes in its place, once it has the lock.
-void InodeLockBarrier::submit_probe(InodeId inode_id) {
+void InodeLockBarrier::submit_lock_probe(InodeId inode_id) {
   if (!probed_ids_.insert(inode_id).second) {
     return;
   }
   mount_.file_probes->lock_inode(
       inode_id, [this, inode_id, last_id = held_changes_.back().request_id](int /*error*/) {
         probed_ids_.erase(inode_id);
-        for (Change& change : held_changes_) {
-          if (change.request_id <= last_id) {
-            std::erase(change.awaited_ids, inode_id);
-          }
-        }
-        loop_.request_poll();
+        end_waits(inode_id, last_id);
       });
+}
+
+// This probe also starts the write-backs of later stores, so a first one can block where the next
+// does not.
+void InodeLockBarrier::submit_write_back_probe(InodeId inode_id) {
+  mount_.file_probes->submit_task(
+      [inode_id](InodeProbe& probe) { return probe.await_write_backs(inode_id); },
+      [this, inode_id, last_id = held_changes_.back().request_id](int error) {
+        if (error == 0) {
+          end_waits(inode_id, last_id);
+        }
+      },
+      FileProbes::Dependency::kRepair);
+}
+
+// The handler of a write must remove its bytes from the kernel's pages.
+void InodeLockBarrier::refuse_change(MutableBytes request) {
+  const auto header = load_record<fuse_in_header>(request);
+  if (header.opcode == FUSE_WRITE) {
+    is_refusing_write_ = true;
+    mount_.session->handle_held_request(request);
+    is_refusing_write_ = false;
+  } else {
+    mount_.session->fail_request(header.unique, EINTR);
+  }
 }
 
 Time InodeLockBarrier::poll() {
   Time next_time = kNever;
+  absl::flat_hash_set<InodeId> write_back_probe_ids;
   for (auto change = held_changes_.begin(); change != held_changes_.end();) {
     remove_unmapped_inodes(change->awaited_ids);
-    if (change->awaited_ids.empty() || loop_.get_time() >= get_deadline(*change)) {
+    const Time deadline = change->arrival_time + kSuspensionTimeout;
+    if (const bool is_ready = change->awaited_ids.empty();
+        is_ready || loop_.get_time() >= deadline) {
       std::vector<std::byte> request = std::move(change->request);
       change = held_changes_.erase(change);
-      if (!mount_.write_back_barrier->hold_request(request)) {
+      if (!is_ready) {
+        refuse_change(request);
+      } else if (!mount_.write_back_barrier->hold_request(request)) {
         mount_.session->handle_held_request(request);
       }
       continue;
@@ -205,12 +233,19 @@ Time InodeLockBarrier::poll() {
         loop_.get_time() < probe_time) {
       next_time = std::min(next_time, probe_time);
     } else {
-      next_time = std::min(next_time, get_deadline(*change));
       for (const InodeId inode_id : std::vector(change->awaited_ids)) {
-        submit_probe(inode_id);
+        submit_lock_probe(inode_id);
       }
     }
+    if (loop_.get_time() >= change->write_back_probe_time) {
+      change->write_back_probe_time = loop_.get_time() + kWriteBackProbeInterval;
+      write_back_probe_ids.insert(change->awaited_ids.begin(), change->awaited_ids.end());
+    }
+    next_time = std::min({next_time, deadline, change->write_back_probe_time});
     ++change;
+  }
+  for (const InodeId inode_id : write_back_probe_ids) {
+    submit_write_back_probe(inode_id);
   }
   return next_time;
 }

@@ -90,6 +90,7 @@ int apply_status(int descriptor, const FileStatus& expected) {
 
 // The end of the helper thread closes these. Their numbers mean other files to the present thread.
 InodeProbe::~InodeProbe() {
+  access_.unshare_handle(shared_handle_path_);
   if (handle_ && *handle_) {
     (*handle_)->release();
   }
@@ -124,6 +125,7 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
 
 int InodeProbe::close_descriptors() {
   keeps_private_directory_ = false;
+  access_.unshare_handle(std::exchange(shared_handle_path_, {}));
   kept_directory_.reset();
   kept_file_.reset();
   handle_.reset();
@@ -196,7 +198,9 @@ int InodeProbe::open_private_directory() {
 
 int InodeProbe::keep_private_directory() {
   const int error = open_private_directory();
-  if (error == 0 && !keeps_private_directory_.exchange(true)) {
+  if (error == 0 && !keeps_private_directory_) {
+    shared_handle_path_ = access_.share_handle((*handle_)->get());
+    keeps_private_directory_ = true;
     kept_directory_ = std::exchange(private_directory_, std::nullopt);
   }
   return error;
@@ -268,6 +272,27 @@ int InodeProbe::write_back_range(const Extent& range, std::atomic<pid_t>& thread
     thread_id = 0;
     return error;
   });
+}
+
+// A direct read takes the inode's lock and waits only if its range has unanswered write-backs. It
+// then fails to pin its buffer, so it sends no request.
+int InodeProbe::await_write_backs(InodeId inode_id) {
+  if (const int error = check_write_lease(inode_id); error != 0) {
+    return error;
+  }
+  const FileResult<ThreadDescriptor> file =
+      open_writer_inode(inode_id, O_RDONLY | O_NONBLOCK | O_DIRECT);
+  if (!file) {
+    return file.error();
+  }
+  for (std::uint64_t offset = 0;; offset += kGiB) {
+    if (syscall(SYS_pread64, file->get(), nullptr, kGiB, offset) == 0) {
+      return 0;
+    }
+    if (errno != EFAULT) {
+      return errno;
+    }
+  }
 }
 
 // With FUSE_AUTO_INVAL_DATA, the thread that applies another modification time drops the pages. The

@@ -82,6 +82,9 @@ class InodeProbe {
   int write_back_file(InodeId inode_id);
   // Never takes that lock, and fails instead.
   int write_back_unleased_file(InodeId inode_id, const std::string& lock_table);
+  // Before Linux 6.16. Returns once the mount has answered the write-backs that have begun. If
+  // there are none, it does not wait for the inode's lock.
+  int await_write_backs(InodeId inode_id);
   // Waits for the reads of the file's pages, writes the dirty ones back, and drops all of them. The
   // mount has then received every write-back of the dropped pages.
   int drop_writer_pages(InodeId inode_id);
@@ -167,6 +170,7 @@ class InodeProbe {
   int socket_;
   std::optional<FileResult<ThreadDescriptor>> handle_;
   std::optional<ThreadDescriptor> kept_directory_;
+  std::string shared_handle_path_;  // While it keeps that directory.
   std::optional<KeptFile> kept_file_;
   bool keeps_file_ = false;  // Beyond the present task.
   int root_ = -1;            // During a task.

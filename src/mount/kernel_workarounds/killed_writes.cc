@@ -15,7 +15,7 @@ constexpr Duration kInodeLockTimeout = 200ms;
 
 bool KilledWrites::needs_repair(InodeId inode_id) const {
   const KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
-  return inode.may_have_old_attributes ||
+  return inode.may_have_old_attributes || inode.has_bytes_beyond_size ||
          (inode.reverted_withdrawal_count &&
           *inode.reverted_withdrawal_count < mount_.session->get_withdrawal_count());
 }
@@ -80,6 +80,7 @@ void KilledWrites::repair_locked_file(InodeId inode_id, Handler handler) {
                          count = mount_.session->get_withdrawal_count()](int error) {
     KernelInode& inode = mount_.kernel_inodes.get_inode(inode_id);
     inode.may_have_old_attributes &= error != 0;
+    inode.has_bytes_beyond_size = false;
     if (error == 0 && inode.reverted_withdrawal_count) {
       inode.reverted_withdrawal_count = count;
     }

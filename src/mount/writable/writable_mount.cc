@@ -13,6 +13,7 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
       .get_wall_time = [this] { return clock_.get_time(); },
       .reads_index = true,
       .mode = options.mode,
+      .may_defer_changes = [this] { return may_defer_changes(); },
       .get_inode_use = [this](InodeId inode_id) { return get_inode_use(inode_id); },
       .update_inode_uses =
           [this] {

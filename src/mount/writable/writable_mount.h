@@ -39,6 +39,7 @@ class WritableMount : public MountBackend {
 
  private:
   [[nodiscard]] virtual InodeUse get_inode_use(InodeId inode_id) const = 0;
+  [[nodiscard]] virtual bool may_defer_changes() = 0;
   // Returns whether any file is open with O_RDWR, and so can have dirty pages.
   [[nodiscard]] virtual bool may_have_dirty_pages() const = 0;
 

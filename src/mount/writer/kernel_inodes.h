@@ -5,7 +5,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "fs/file_types.h"
@@ -13,6 +15,28 @@
 #include "mount/writer/active_writers.h"
 
 namespace ramvol {
+
+// Whether a write-back has ended inside a page since a write() began with its query of
+// capabilities. Other threads can send that query during the call.
+class LastPageWriteBack {
+ public:
+  void record_write_back() { later_thread_ids_.emplace().fill(-1); }
+  void record_query(pid_t thread_id) {
+    if (follows_query(thread_id)) {
+      std::shift_right(later_thread_ids_->begin(), later_thread_ids_->end(), 1);
+      later_thread_ids_->front() = thread_id;
+    }
+  }
+
+  // Can also be true if many other threads have sent a query since.
+  [[nodiscard]] bool follows_query(pid_t thread_id) const {
+    return later_thread_ids_ && std::ranges::count(*later_thread_ids_, thread_id) == 0;
+  }
+
+ private:
+  // The last threads that have sent a query since the write-back. Empty without a write-back.
+  std::optional<std::array<pid_t, 4>> later_thread_ids_;
+};
 
 struct KernelInode {
   // The kernel reports no mapping, and a shared mapping holds its open file. So an inode with an
@@ -51,6 +75,7 @@ struct KernelInode {
   // The kernel has evicted it while a reply to FUSE_LOOKUP was on its way. That reply creates it
   // again, with attributes that can be older than the last change.
   bool may_have_old_attributes = false;
+  bool has_bytes_beyond_size = false;  // In its last page, as a FileExtender has found.
   // The receiver of the last reply to FUSE_SETATTR, unless the time has changed since.
   pid_t applying_thread_id = 0;
   // It has read the file since the last change of the data. Only an estimate.
@@ -72,10 +97,9 @@ struct KernelInode {
   std::uint32_t extension_count = 0;
   pid_t extending_thread_id = 0;
   bool is_extended_by_path = false;
-  // For an AppendGuard: the size that stat() may show while it restores an append, and whether a
-  // write-back has ended inside a page since the last write() began.
+  // For an AppendGuard. The first is the size that stat() may show while it restores an append.
   std::uint64_t size_limit = kMaxFileBytes;
-  bool has_last_page_write_back = false;
+  LastPageWriteBack last_page_write_back;
   std::uint32_t short_write_count = 0;  // Of the last write(). See buffer_populator.h.
   // The end of the last append within its first page. 0 after FUSE_SETATTR, whose sender holds the
   // inode's lock and may shrink the file: a read must not wait for a later extension to that size.

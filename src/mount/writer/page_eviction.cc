@@ -72,7 +72,7 @@ Result<void> write_back_pages(EventLoop& loop, WriterMount& mount) {
 void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion& completion) {
   const BlockMount* block_mount = mount.session->get_block_mount();
   if (mount.kernel_inodes.get_mapped_inode_count() == 0 || block_mount == nullptr ||
-      block_mount->get_detached_root() < 0) {
+      (block_mount->get_detached_root() < 0 && mount.probes->is_private_directory_pending())) {
     completion(0);
     return;
   }

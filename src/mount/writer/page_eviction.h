@@ -18,8 +18,8 @@ Result<void> write_back_pages(EventLoop& loop, WriterMount& mount);
 // For a FUSE_SYNCFS, before which the kernel may only have started the write-backs. A probe writes
 // back each file that it can open without breaking a lease. The pages of any other are dropped,
 // which opens nothing, but loses what a direct read is putting into them. The request's sender
-// holds the superblock's lock, which a probe of a detached mount would need, so that mount is
-// skipped. `completion` gets 0 or an errno value.
+// holds the superblock's lock, which a probe of a detached mount needs until one keeps the private
+// directory. Until then that mount is skipped. `completion` gets 0 or an errno value.
 void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion& completion);
 // For the FUSE_SETATTR of a probe, which holds the inode's lock until `handler`. Drops the pages if
 // write_back_mapped_files() waits for that.

@@ -19,12 +19,15 @@ class UnmountGuard {
 
   // Sends no request to the mount. Cannot make it busy while another mount covers it.
   void set_busy(bool is_busy);
+  // Returns whether the mount should be busy, but was moved to a path whose lookup needs a request.
+  [[nodiscard]] bool is_mount_unreachable() const { return is_unreachable_; }
 
  private:
   FileDescriptor parent_directory_;
   std::string entry_name_;
   dev_t device_;
   bool is_busy_ = false;
+  bool is_unreachable_ = false;
   FileDescriptor root_directory_;
 };
 

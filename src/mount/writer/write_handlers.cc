@@ -114,6 +114,8 @@ Caller begin_write(const FuseRequest& request, const Extent& range, int open_fla
   inode.add_filled_pages({count_pages(range.offset), end / kPageSize});
   caller.is_file_mapped = inode.is_mapped();
   caller.has_cached_data = true;
+  const auto& barrier = get_writer(request).inode_lock_barrier;
+  caller.refusal_error = barrier && barrier->is_refusing_write() ? EINTR : 0;
   caller.is_synchronous = (open_flags & O_DSYNC) != 0;
   return caller;
 }

@@ -141,6 +141,11 @@ bool WriterMount::may_cache_lost_stores(InodeId inode_id) {
   return is_incomplete(inode_id) && kernel_inodes.get_inode(inode_id).has_lost_stores;
 }
 
+bool WriterMount::may_defer_changes() {
+  update_unmount_guard();
+  return !unmount_guard_ || !unmount_guard_->is_mount_unreachable();
+}
+
 void WriterMount::update_unmount_guard() {
   if (unmount_guard_) {
     unmount_guard_->set_busy(file_system->has_deferred_changes() ||

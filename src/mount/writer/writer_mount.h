@@ -104,6 +104,7 @@ class WriterMount : public WritableMount {
   [[nodiscard]] bool may_have_dirty_pages() const override {
     return kernel_inodes.get_mapped_inode_count() > 0;
   }
+  [[nodiscard]] bool may_defer_changes() override;
   void update_unmount_guard();
   // Makes the kernel queue its dirty pages.
   Result<void> save_mapped_stores();
