@@ -27,6 +27,7 @@ ChannelMessage encode_start_message(const StartParameters& parameters) {
            {"upgrade_failure", node.last_upgrade.failure},
            {"secret", absl::BytesToHexString(std::string(to_string_view(parameters.secret)))},
            {"tls_policy", parameters.tls_policy},
+           {"allows_threads", parameters.allows_threads ? "1" : "0"},
            {"node_cache_bytes",
             parameters.node_cache_bytes ? std::to_string(*parameters.node_cache_bytes) : ""}}};
 }
@@ -43,7 +44,8 @@ Result<StartParameters> decode_start_message(const ChannelMessage& message) {
                .daemon_path = message.get_text("daemon_path"),
                .last_upgrade = {message.get_number("upgrade_id"),
                                 message.get_text("upgrade_failure")}},
-      .tls_policy = message.get_text("tls_policy")};
+      .tls_policy = message.get_text("tls_policy"),
+      .allows_threads = message.get_number("allows_threads") != 0};
   if (!message.get_text("node_cache_bytes").empty()) {
     parameters.node_cache_bytes = message.get_number("node_cache_bytes");
   }

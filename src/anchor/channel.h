@@ -25,6 +25,7 @@ namespace ramvol {
 // The environment variable that holds the daemon's descriptor of the channel.
 inline constexpr const char* kChannelVariable = "RAMVOL_ANCHOR_CHANNEL";
 inline constexpr Duration kProgressInterval = 1s;
+inline constexpr std::size_t kMaxFailureLength = 1000;  // Of a text from a daemon.
 
 inline constexpr const char* kLoadedMessage = "loaded";
 inline constexpr const char* kStartMessage = "start";
@@ -49,6 +50,8 @@ struct StartParameters {
   Key secret{};
   std::string tls_policy;
   std::optional<std::uint64_t> node_cache_bytes;  // Empty: the daemon's default.
+  // Anchors of 0.3.0 and 0.4.0 omit it. They can abort when a second thread of their daemon exits.
+  bool allows_threads = false;
 };
 
 ChannelMessage encode_start_message(const StartParameters& parameters);

@@ -19,8 +19,6 @@
 namespace ramvol {
 namespace {
 
-constexpr std::size_t kMaxFailureLength = 1000;
-
 // Runs in the child. The anchor has one thread, so any function may be called after fork().
 [[noreturn]] void execute_daemon(const DaemonBinary& binary, int channel, pid_t anchor_pid) {
   // SIGKILL also ends a stopped process. The anchor may have died before the prctl().

@@ -35,9 +35,10 @@ void open_standard_descriptors() {
 
 Result<void> run_anchor(const AnchorOptions& options) {
   open_standard_descriptors();
-  // Losing the terminal or the log's reader must not end the node. Daemons inherit both.
-  std::signal(SIGHUP, SIG_IGN);
-  std::signal(SIGPIPE, SIG_IGN);
+  // No failure of the terminal or the log may end or stop the node. Daemons inherit this.
+  for (const int signal_number : {SIGHUP, SIGPIPE, SIGTTOU, SIGXFSZ}) {
+    std::signal(signal_number, SIG_IGN);
+  }
   configure_logging("anchor");
 
   const HostSettings host = read_host_settings();
@@ -74,7 +75,8 @@ Result<void> run_anchor(const AnchorOptions& options) {
                                   .anchor_pid = static_cast<std::uint32_t>(getpid())},
                          .secret = *secret,
                          .tls_policy = options.tls_policy,
-                         .node_cache_bytes = options.node_cache_bytes},
+                         .node_cache_bytes = options.node_cache_bytes,
+                         .allows_threads = true},
                         *binary);
   return supervisor.run([&] { report_ready(*resources); });
 }

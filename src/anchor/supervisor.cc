@@ -251,8 +251,9 @@ void Supervisor::reject_upgrade(const std::string& failure) {
   }
 }
 
+// The failure can quote a path of any length, and must fit into every later start message.
 void Supervisor::record_upgrade_failure(const std::string& failure) {
-  parameters_.node.last_upgrade.failure = failure;
+  parameters_.node.last_upgrade.failure = failure.substr(0, 8 * kMaxFailureLength);
   spdlog::error("upgrade_id={} was rolled back: {}", parameters_.node.last_upgrade.upgrade_id,
                 failure);
 }

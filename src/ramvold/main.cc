@@ -86,7 +86,8 @@ Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, Address
        .ring_reclaimer = &holder,
        .max_descriptors_in_flight = max_descriptors_in_flight,
        .tls_policy = *tls_policy,
-       .offload = {.max_thread_count = compute_io_thread_count()},
+       .offload = {.max_thread_count =
+                       start.parameters.allows_threads ? compute_io_thread_count() : 0},
        .warning_handler = [](const std::string& message) { spdlog::warn("{}", message); }});
   RAMVOL_RETURN_IF_ERROR(loop);
   (*loop)->add_listener(std::move(start.tcp_listener), start.parameters.node.address);
@@ -117,7 +118,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   install_poisoned_page_handler(**mapping, getppid());
   const auto loop = create_event_loop(*start, *holder, max_descriptors_in_flight);
   RAMVOL_RETURN_IF_ERROR(loop);
-  SlabPool slab_pool;
+  SlabPool slab_pool(start->parameters.allows_threads);
   const auto daemon = Daemon::open(
       **loop, (*mapping)->get_memory(),
       {.node = node,

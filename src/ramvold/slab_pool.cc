@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/thread.h"
+#include "net/boot_clock.h"
 #include "ramvol/volume_io.h"
 
 namespace ramvol {
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxSpareSlabCount = 16;
 constexpr std::size_t kMaxSlabThreadCount = 4;
 // Holds what several mounts have in flight, so a chunk is rarely evicted before its reply.
 constexpr std::size_t kMinSlabCountForEviction = 32;
+// Without threads a larger cache grows by 100 MB/s, and a fault of 7 ms delays few writes.
+constexpr Duration kMinPopulationInterval = 20ms;
 
 }  // namespace
 
@@ -77,13 +80,13 @@ std::unique_ptr<SlabMemory> SlabPool::allocate_slab() {
   const std::size_t added_count = std::min<std::size_t>(2, kMaxSpareSlabCount - spare_count_);
   spare_count_ += added_count;
   due_count_ += added_count;
-  if (!has_spare && threads_.size() < kMaxSlabThreadCount) {
+  if (!has_spare && allows_threads_ && threads_.size() < kMaxSlabThreadCount) {
     if (Result<std::jthread> thread = start_thread("ramvol-slabs", [this] { run_thread(); })) {
       threads_.push_back(std::move(*thread));
     }
   }
   condition_.notify_all();
-  if (!has_spare && used_count_ >= kMinSlabCountForEviction) {
+  if (!has_spare && !may_populate_in_caller()) {
     return nullptr;
   }
   std::vector<std::byte*>& slabs = has_spare ? populated_slabs_ : unpopulated_slabs_;
@@ -91,6 +94,18 @@ std::unique_ptr<SlabMemory> SlabPool::allocate_slab() {
   slabs.pop_back();
   ++used_count_;
   return slab;
+}
+
+bool SlabPool::may_populate_in_caller() {
+  if (used_count_ < kMinSlabCountForEviction) {
+    return true;
+  }
+  const Time now = read_boot_clock();
+  if (allows_threads_ || now < next_population_time_) {
+    return false;
+  }
+  next_population_time_ = now + kMinPopulationInterval;
+  return true;
 }
 
 void SlabPool::release_slab(std::byte* address) {

@@ -18,6 +18,8 @@ namespace ramvol {
 // Takes no memory and no thread before its first slab. It must outlive its slabs.
 class SlabPool {
  public:
+  // Without threads, the caller takes the page faults, at a limited rate.
+  explicit SlabPool(bool allows_threads) : allows_threads_(allows_threads) {}
   ~SlabPool();
 
   // Returns null if no slab can be had without a delay. Always called by the same thread.
@@ -30,7 +32,10 @@ class SlabPool {
   void map_arena();
   void release_slab(std::byte* address);
   void run_thread();
+  bool may_populate_in_caller();
 
+  const bool allows_threads_;
+  Time next_population_time_{};
   std::mutex mutex_;
   std::condition_variable condition_;
   // Guarded by mutex_.

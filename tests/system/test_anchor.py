@@ -160,6 +160,27 @@ def test_hangup_is_ignored_and_sigterm_ends_both_processes(node):
     assert not is_alive(daemon)
 
 
+def test_anchor_outlives_invalid_messages_and_keeps_no_descriptor_of_them(node):
+    node.daemon_path = node.write_fake_daemon("invalid", "send_invalid_messages")
+    node.start_anchor()
+    node.wait_for_start(20)
+    assert node.anchor.num_fds() < 20
+
+
+def test_anchor_outlives_a_log_at_its_size_limit(node):
+    node.start_anchor()
+    os.truncate(node.directory / "anchor.log", 1 << 20)
+    node.anchor.rlimit(psutil.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    node.get_daemon(1).kill()
+    assert node.wait_for_start(2)["generation"] == "2"
+
+
+def test_daemon_restarts_after_a_request_for_a_path_that_fills_a_message(node):
+    node.start_anchor()
+    node.request_upgrade(1, 7, "/" + "\n" * 30_000)
+    assert "cannot open daemon" in node.wait_for_start(2)["upgrade_failure"]
+
+
 def test_crash_loop_backs_off_and_ends(node):
     node.start_anchor()
     daemon = node.get_daemon(1)

@@ -6,11 +6,22 @@ DIRECTORY/request.json. It shares no code with the anchor, so it also pins the p
 
 import json
 import os
+import random
 import signal
 import socket
 import sys
 import time
 from pathlib import Path
+
+
+def send_invalid_messages(channel: socket.socket) -> None:
+    types = [b"loaded", b"start", b"ready", b"failed", b"progress", b"{}", b"\xff", b"\0"]
+    names = [b"reason=", b"upgrade_id=", b"path=", b"=", b""]
+    for _ in range(200):
+        fields = [random.choice(names) + random.randbytes(random.choice([0, 3, 50, 40_000]))
+                  for _ in range(random.randrange(4))]
+        message = b"\0".join([random.choice(types), *fields])
+        socket.send_fds(channel, [message], [0] * random.choice([0, 1, 9]))
 
 
 def main(behavior: str, directory: Path) -> None:
@@ -42,6 +53,9 @@ def main(behavior: str, directory: Path) -> None:
         file.write(json.dumps(start) + "\n")
     if behavior == "unknown_layout" or should_crash:
         sys.exit(1)
+    if behavior == "send_invalid_messages":
+        send_invalid_messages(channel)
+        os.kill(os.getpid(), signal.SIGKILL)
     while True:
         time.sleep(1)
         if behavior != "hang_in_recovery":

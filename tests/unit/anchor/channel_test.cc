@@ -34,7 +34,8 @@ TEST_F(ChannelTest, CarriesTheStartParametersAndIgnoresUnknownFields) {
                .daemon_path = "/a=b,c\n",
                .last_upgrade = {8, "key=value"}},
       .secret = generate_key(),
-      .tls_policy = "never"};
+      .tls_policy = "never",
+      .allows_threads = true};
   ChannelMessage message = encode_start_message(parameters);
   message.fields["added_later"] = "1";
   ASSERT_TRUE(send_message(sender_.get(), message, std::array{sender_.get(), sender_.get()}));

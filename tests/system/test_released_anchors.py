@@ -1,0 +1,53 @@
+"""The anchors of earlier releases, which an upgrade does not replace."""
+
+import pytest
+
+from harness import namespace_cluster
+from harness.processes import is_alive
+from harness.programs import RAMVOLD
+from harness.releases import get_released_program, requires_releases, run_released_cluster
+from harness.stored_data import MIB, StoredData
+from test_node_cache import SealedTree
+from test_released_upgrade import finalize_upgrade, upgrade_daemons
+
+pytestmark = requires_releases
+
+
+def test_daemon_under_an_old_anchor_has_one_thread(start_cluster, release, monkeypatch):
+    """Those anchors can abort when a second thread of their daemon exits."""
+    anchor_path = get_released_program(release, "ramvol-anchor")
+    monkeypatch.setattr(namespace_cluster, "RAMVOL_ANCHOR", anchor_path)
+    cluster = start_cluster(5, "256MiB", "--daemon", RAMVOLD, uses_namespaces=True)
+    tree = SealedTree(cluster)
+
+    tree.read_through_new_mount()
+
+    tree.wait_for_client_bytes(tree.total_bytes)
+    assert {cluster.get_daemon(name).num_threads() for name in cluster.anchors} == {1}
+
+
+@pytest.mark.parametrize("release", ["0.4.0"])
+def test_upgrade_that_ends_an_anchor_loses_nothing_and_can_be_repeated(
+    cluster_directory_factory, release, tmp_path
+):
+    """The wrapper of the new daemon kills the second anchor that starts it."""
+    wrapper_path = tmp_path / "ramvold"
+    wrapper_path.write_text(
+        f"#!/bin/sh\nmkdir {tmp_path}/first || ! mkdir {tmp_path}/second || kill -9 $PPID\n"
+        f"exec {RAMVOLD}\n"
+    )
+    wrapper_path.chmod(0o755)
+    with run_released_cluster(cluster_directory_factory(), 5, "256MiB", release) as old_cluster:
+        cluster = old_cluster.use_current_program()
+        stored_data = StoredData(old_cluster, MIB)
+        stored_data.add_volumes(6)
+
+        cluster.run("cluster", "upgrade", "--daemon", wrapper_path, check=False, timeout=120)
+
+        [lost_name] = [name for name, anchor in cluster.anchors.items() if not is_alive(anchor)]
+        stored_data.assert_intact()
+        old_cluster.start_node(lost_name)
+        cluster.wait_until_settled()
+        upgrade_daemons(cluster, RAMVOLD)
+        finalize_upgrade(cluster)
+        stored_data.assert_intact()
