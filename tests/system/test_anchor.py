@@ -41,10 +41,12 @@ class Node:
         command = f"exec {sys.executable} -IS {FAKE_DAEMON} {behavior} {self.directory}"
         return self.write_script(name, command)
 
-    def get_command(self, listen="127.0.0.1:0"):
+    def get_command(self, listen="127.0.0.1:0", allows_overcommit=True):
+        """The segments of concurrent tests can add up to more than the machine's memory."""
         return [
             *(ANCHOR, "--name", "a", "--listen", listen, "--segment-size", "64MiB"),
             *("--secret-file", self.secret_path, "--daemon", self.daemon_path),
+            *(["--allow-overcommit"] if allows_overcommit else []),
         ]
 
     def start_anchor(self, **options):
@@ -331,12 +333,12 @@ def test_segment_above_the_memory_limit_of_an_ancestor_cgroup_is_refused(node):
         ' echo 50331648 | tee memory.max > memory/memory.limit_in_bytes; exec "$@"'
     )
     prefix = ("unshare", "--mount", "sh", "-ec", limit_script, "sh")
-    result = run_command(*prefix, *node.get_command(), check=False, timeout=10)
+    command = node.get_command(allows_overcommit=False)
+    result = run_command(*prefix, *command, check=False, timeout=10)
     message = assert_error(result, "invalid_argument")
     assert "memory_limit=48 MiB is below segment_size=64 MiB" in message
     assert "--allow-overcommit" in message
 
-    command = node.get_command()
     node.get_command = lambda: [*prefix, *command, "--allow-overcommit"]
     node.start_anchor()
 

@@ -22,7 +22,7 @@ def test_configure_and_init_create_a_cluster_from_running_anchors(cluster_direct
         for index, address in enumerate(addresses):
             _, log_path = cluster.spawn(
                 *("--secret-file", cluster.directory / "secret", "--name", f"host-{index}"),
-                *("--listen", address, "--segment-size", "256MiB"),
+                *("--listen", address, "--segment-size", "256MiB", "--allow-overcommit"),
                 program=RAMVOL_ANCHOR,
             )
             wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")

@@ -42,7 +42,8 @@ def start_anchor(cluster, name, *options, secret_path=None):
     """Return its address."""
     _, log_path = cluster.spawn(
         f"--name={name}", f"--failure-domain={name}", "--segment-size=256MiB", *options,
-        f"--secret-file={secret_path or cluster.directory / 'secret'}", program=RAMVOL_ANCHOR,
+        f"--secret-file={secret_path or cluster.directory / 'secret'}", "--allow-overcommit",
+        program=RAMVOL_ANCHOR,
     )
     wait_until(lambda: "ready address=" in log_path.read_text(), f"{name} was ready")
     return log_path.read_text().split("ready address=")[1].split()[0]

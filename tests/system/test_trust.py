@@ -103,7 +103,7 @@ def test_node_with_another_secret_does_not_join(cluster):
     _, log_path = cluster.spawn(
         *("--name", "foreign-node", "--listen", "127.0.0.1:0", "--segment-size", "64MiB"),
         *("--secret-file", secret_path, "--seed", cluster.list_nodes()[0]["address"]),
-        program=RAMVOL_ANCHOR,
+        "--allow-overcommit", program=RAMVOL_ANCHOR,
     )
     wait_until(lambda: "check secret_file" in log_path.read_text(), "the refusal was logged")
     assert len(cluster.list_nodes()) == 3
