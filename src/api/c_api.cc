@@ -108,8 +108,12 @@ const char* ramvol_get_status_name(ramvol_status status) {
 }
 
 ramvol_status ramvol_open_client(const char* config_path, ramvol_client** client) {
-  return call_checked({REQUIRED(client)}, [&] {
+  return call_checked({REQUIRED(client)}, [&]() -> Result<void> {
     *client = nullptr;
+    if (config_path != nullptr && *config_path == '\0') {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "config_path is empty; pass NULL to select RAMVOL_CONFIG");
+    }
     return Client::open({.config_path = config_path != nullptr ? config_path : ""})
         .map([&](std::unique_ptr<Client> opened) {
           *client = new ramvol_client{std::move(opened)};

@@ -40,6 +40,21 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value
   return command.add_option_function<std::string>(name, store_value, description);
 }
 
+// An empty value usually comes from an unset shell variable, and must not select a default, such
+// as the configuration with the cluster secret.
+void refuse_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->nonpositional() && option->get_expected_min() > 0) {
+      // A transformation runs before the option's own checks.
+      option->transform(CLI::Validator(
+          [](const std::string& value) { return value.empty() ? "the value is empty" : ""; }, ""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
+    refuse_empty_values(*subcommand);
+  }
+}
+
 }  // namespace
 
 CommandLine::CommandLine() : program_("Replicated RAM volumes for build jobs.", "ramvol") {
@@ -120,6 +135,7 @@ int CommandLine::run_command(int argument_count, char** arguments) {
   if (separator != end) {
     context_.trailing_arguments.assign(separator + 1, end);
   }
+  refuse_empty_values(program_);
   try {
     program_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {

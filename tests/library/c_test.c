@@ -89,6 +89,7 @@ int main(void) {
   ramvol_attachment* reader = NULL;
   ramvol_attachment* successor = NULL;
   CHECK(ramvol_open_client("missing.toml", &client) == RAMVOL_INVALID_ARGUMENT);
+  CHECK(ramvol_open_client("", &client) == RAMVOL_INVALID_ARGUMENT);
   CHECK(ramvol_open_client(NULL, &client) == RAMVOL_OK);
   test_volume_creation(client);
 

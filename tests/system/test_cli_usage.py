@@ -52,6 +52,17 @@ def test_usage_error_names_its_cause(command, expected_text):
     assert result.stdout == b""
 
 
+@pytest.mark.parametrize("command", [
+    "--config", "status --config", "run --config", "volume import v --config", "bench --config",
+    "run --result-file", "volume create v --near", "read v --offset", "token create --write",
+    "cluster upgrade --daemon", "monitor --listen",
+])
+def test_empty_value_as_from_an_unset_variable_is_refused(command):
+    result = run_ramvol(*command.split(), "", *(["status"] if command == "--config" else []))
+
+    assert f"{command.split()[-1]}: the value is empty" in assert_error(result, "invalid_argument")
+
+
 @pytest.mark.parametrize("command", ["", "volume", "volume create", "cluster upgrade", "nbd"])
 def test_help_goes_to_stdout(command):
     result = run_ramvol(*command.split(), "--help")
