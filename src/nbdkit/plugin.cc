@@ -102,6 +102,11 @@ bool has_read_only_option() {
 }
 
 int check_parameters() {
+  if (const char* path = std::getenv("RAMVOL_CONFIG"); nbd_export.config_path.empty() &&
+                                                       path != nullptr && *path != '\0' &&
+                                                       set_parameter("config", path) != 0) {
+    return -1;
+  }
   if (has_read_only_option()) {
     nbd_export.attach_options.mode = AttachMode::kRead;
   }

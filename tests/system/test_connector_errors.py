@@ -6,10 +6,12 @@ import sys
 import time
 
 import nbd
+import psutil
 import pytest
 
 from harness.files import MIB
 from harness.front_ends import export_volume, export_with_nbdkit, get_nbdkit_command
+from harness.processes import kill_processes
 from harness.programs import assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
 from test_nbd import PLUGIN_PATH
@@ -34,6 +36,21 @@ def test_failed_attach_is_the_exit_code_of_nbdkit(cluster):
         assert result.returncode != 0 and b"not_found" in result.stderr
     result = run_nbdkit(cluster, "disk", "--unix", "-", "--run", client)
     assert (result.returncode, int(result.stdout)) == (0, 64 * MIB)
+
+
+def test_nbdkit_in_the_background_finds_a_relative_configuration(cluster):
+    socket_path, pid_path = cluster.make_path("nbd.sock"), cluster.make_path("nbdkit.pid")
+    run_command(*get_nbdkit_command(PLUGIN_PATH), "--unix", socket_path, "--pidfile", pid_path,
+                PLUGIN_PATH, "volume=disk", cwd=cluster.directory,
+                env={**cluster.environment, "RAMVOL_CONFIG": cluster.config_path.name})
+    text = wait_until(lambda: pid_path.exists() and pid_path.read_text(), "nbdkit had started")
+    server = psutil.Process(int(text))
+    try:
+        connection = nbd.NBD()
+        connection.connect_unix(str(socket_path))
+        assert connection.get_size() == 64 * MIB
+    finally:
+        kill_processes([server])
 
 
 @pytest.mark.parametrize("option", ["-r", "--readonly", "-fr", "-rt16", "--readon"])
