@@ -54,8 +54,8 @@ Result<void> ClientStack::load_credential() {
 }
 
 std::optional<Key> ClientStack::reload_secret() const {
-  if (config_.secret_file.empty()) {
-    return std::nullopt;
+  if (next_secret_ || config_.secret_file.empty()) {
+    return next_secret_;
   }
   const Result<Key> secret = load_secret_file(config_.secret_file);
   return secret ? std::optional(*secret) : std::nullopt;

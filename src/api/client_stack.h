@@ -29,8 +29,8 @@ class ClientStack {
   // As it was loaded at the start.
   [[nodiscard]] const Credential& get_credential() const { return credential_; }
   [[nodiscard]] bool has_volume_token() const { return token_route_.has_value(); }
-  // The file is read when a node refuses the secret.
-  void set_secret_file(std::filesystem::path path) { config_.secret_file = std::move(path); }
+  // It is used instead of the secret file once a node refuses the secret.
+  void set_next_secret(const Key& secret) { next_secret_ = secret; }
   EventLoop& get_loop() { return *loop_; }
   RootClient& get_root_client() { return *root_client_; }
   DataClient& get_data_client() { return *data_client_; }
@@ -87,6 +87,7 @@ class ClientStack {
 
   ClientConfig config_;
   Credential credential_;
+  std::optional<Key> next_secret_;
   std::optional<VolumeRoute> token_route_;
   std::vector<Address> token_seeds_;
   std::vector<Address> local_node_addresses_;

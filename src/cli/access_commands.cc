@@ -232,7 +232,7 @@ Result<void> run_rotate(CommandContext& context, const RotateOptions& options) {
   RAMVOL_RETURN_IF_ERROR(client);
   RAMVOL_RETURN_IF_ERROR(
       authorize(client->get_stack().get_credential().principal.claims, Action::kChangeCluster));
-  client->get_stack().set_secret_file(options.new_secret_file);
+  client->get_stack().set_next_secret(*new_secret);
   RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::check_feature_level,
                                                  kTenantFeatureLevel,
                                                  std::string("`cluster rotate-secret`")));

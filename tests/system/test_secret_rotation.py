@@ -104,6 +104,18 @@ def test_a_node_joins_with_the_new_secret_and_a_repetition_succeeds(start_cluste
     assert operator.get_leader("disk") == "node-3"
 
 
+def test_a_rotation_takes_its_secret_from_a_pipe(start_cluster):
+    cluster = start_cluster(3)
+    secret_path, operator = create_secret(cluster)
+
+    result = cluster.run("cluster", "rotate-secret", "--new-secret-file", "/dev/stdin", "--json",
+                         input=secret_path.read_bytes())
+
+    assert json.loads(result.stdout)["interim_token_id"]
+    assert operator.run_json("volume", "list") == []
+    assert_denied(cluster)
+
+
 def test_a_rotation_after_a_leak_ends_every_token_and_running_client(start_cluster):
     cluster = start_cluster(3)
     secret_path, operator = create_secret(cluster)
