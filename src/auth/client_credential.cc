@@ -13,9 +13,9 @@ constexpr auto kMaxClockSkew = 5min;
 
 }  // namespace
 
-void ClientCredential::store_interim_credential(Bytes body) {
+void ClientCredential::store_interim_credential(const Key& replaced_secret, Bytes body) {
   if (std::optional<Credential> credential = decode_credential(body)) {
-    sources_.interim->store_credential(std::move(*credential));
+    sources_.interim->store_credential(replaced_secret, std::move(*credential));
   }
 }
 
@@ -30,8 +30,7 @@ bool ClientCredential::replace_credential(const Key& refused_key) {
     credential_ = {.key = *secret};
     return true;
   }
-  if (std::optional<Credential> interim = sources_.interim->load_credential();
-      interim && credential_.principal.has_cluster_secret()) {
+  if (std::optional<Credential> interim = sources_.interim->load_credential(refused_key)) {
     credential_ = std::move(*interim);
     return true;
   }

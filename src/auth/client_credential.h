@@ -15,18 +15,22 @@ namespace ramvol {
 // program share it, because some of them may have no connection at that time. Thread-safe.
 class InterimCredential {
  public:
-  void store_credential(Credential credential) {
+  void store_credential(const Key& replaced_secret, Credential credential) {
     const std::scoped_lock lock(mutex_);
+    replaced_secret_ = replaced_secret;
     credential_ = std::move(credential);
   }
 
-  [[nodiscard]] std::optional<Credential> load_credential() const {
+  // Returns nothing for any other secret. A node that still has the previous secret refuses the
+  // current one, and by then the interim token may have ended.
+  [[nodiscard]] std::optional<Credential> load_credential(const Key& refused_secret) const {
     const std::scoped_lock lock(mutex_);
-    return credential_;
+    return refused_secret == replaced_secret_ ? credential_ : std::nullopt;
   }
 
  private:
   mutable std::mutex mutex_;
+  Key replaced_secret_{};
   std::optional<Credential> credential_;
 };
 
@@ -49,8 +53,8 @@ class ClientCredential {
   // See Runtime::find_credential_error().
   [[nodiscard]] const Error* find_error() const { return error_ ? &*error_ : nullptr; }
 
-  // Takes the body of a kInterimCredential frame.
-  void store_interim_credential(Bytes body);
+  // Takes the body of a kInterimCredential frame, from a connection that has `replaced_secret`.
+  void store_interim_credential(const Key& replaced_secret, Bytes body);
 
   // These two return the reason with which the connection closes. It is kBroken, so that the
   // caller connects again, if another credential has replaced the one with `refused_key`.

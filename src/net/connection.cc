@@ -274,7 +274,7 @@ void Connection::dispatch_frames() {
       handle_denial((*frame)->body);
     } else if (*frame && (*frame)->type == FrameType::kInterimCredential) {
       if (context_.control_epoll == nullptr) {  // A daemon has the key ring instead.
-        context_.credential.store_interim_credential((*frame)->body);
+        context_.credential.store_interim_credential(outbound_key_.value_or(Key{}), (*frame)->body);
       }
     } else if (*frame) {
       Epoll& epoll = select_epoll((*frame)->type);

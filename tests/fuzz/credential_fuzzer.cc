@@ -94,7 +94,7 @@ void fuzz_handshake(FuzzReader& reader) {
 
 void fuzz_node_frames(FuzzReader& reader) {
   ClientCredential credential({});
-  credential.store_interim_credential(reader.read_bytes(reader.read_byte()));
+  credential.store_interim_credential({}, reader.read_bytes(reader.read_byte()));
   for (int index = 0; index < 2; ++index) {
     credential.handle_denial(credential.get_credential().key, reader.read_bytes(8), {});
   }

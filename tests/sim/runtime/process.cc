@@ -425,7 +425,8 @@ void Process::deliver_frame(const Socket& socket, const Packet& packet) {
   const Frame frame = packet.get_frame();
   const bool is_client = accept_handler_ == nullptr;
   if (frame.type == FrameType::kInterimCredential) {
-    return is_client ? credential_.store_interim_credential(frame.body) : void();
+    return is_client ? credential_.store_interim_credential(socket.initiator_key, frame.body)
+                     : void();
   }
   if (frame.type == FrameType::kCredentialDenial && is_client) {
     close(socket.connection_id);
