@@ -94,6 +94,7 @@ Result<ClientConfig> parse_config_file(const std::filesystem::path& path) {
 }  // namespace
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  RAMVOL_RETURN_IF_ERROR(check_hmac_support());
   if (!path.empty()) {
     return parse_config_file(path);
   }

@@ -5,8 +5,21 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/error.h"
 
 namespace ramvol {
+
+Result<void> check_hmac_support() {
+  Key digest{};
+  auto* bytes = reinterpret_cast<unsigned char*>(digest.data());
+  if (HMAC(EVP_sha256(), bytes, static_cast<int>(digest.size()), bytes, 0, bytes, nullptr) ==
+      nullptr) {
+    return make_error(ErrorCode::kSystem,
+                      "OpenSSL provides no HMAC with SHA-256; activate the default provider in "
+                      "openssl.cnf, or in the file that OPENSSL_CONF names");
+  }
+  return {};
+}
 
 Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<Bytes> parts) {
   std::string message(label);

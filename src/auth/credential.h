@@ -19,6 +19,10 @@ struct Credential {
   std::optional<NodeKeyDigest> node_key_digest;  // Of a token. See node_proof.h.
 };
 
+// Fails if OpenSSL's configuration does not provide what compute_hmac() needs. A program calls it
+// before it uses any credential.
+Result<void> check_hmac_support();
+
 // Returns the HMAC-SHA256 of `label`, a zero byte and the concatenated `parts`.
 Key compute_hmac(const Key& key, std::string_view label, std::initializer_list<Bytes> parts);
 

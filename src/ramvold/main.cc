@@ -104,6 +104,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   raise_soft_limits();
   grow_descriptor_table();
   raise_oom_score().or_else([](const Error& error) { spdlog::warn("{}", error.message); });
+  RAMVOL_RETURN_IF_ERROR(check_hmac_support());
   Result<DaemonStart> start = anchor.wait_for_start();
   RAMVOL_RETURN_IF_ERROR(start);
   const NodeInfo& node = start->parameters.node;
