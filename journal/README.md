@@ -401,6 +401,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A rotation to a secret from a pipe succeeded and reported a refusal](bugs/rotation-from-a-pipe.md)
 - [A client with the current secret returned to an ended interim token](bugs/client-returned-to-its-interim-token.md)
 - [Programs aborted if OpenSSL provided no SHA-256](bugs/openssl-without-sha-256.md)
+- [A job of a cache history got SIGHUP](bugs/sighup-in-a-background-test-run.md)
 - [A token failed after all three replicas have moved](bugs/token-after-three-drains.md)
 - [A token holder could give another holder forged data](bugs/token-holder-poses-as-node.md)
 - [One token pinned gigabytes of a daemon's memory](bugs/token-pins-memory.md)
