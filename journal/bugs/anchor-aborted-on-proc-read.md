@@ -33,6 +33,12 @@ An independent tester found what the loops above lacked: a second thread, which 
 An upgrade does not replace anchors, so asking users to restart them was no fix. The new anchor says `allows_threads` in its start message. Without that, the daemon starts no I/O thread, and populates the slabs of its node cache on the event loop, one in 20 ms.
 The cost was not measured: such a node encrypts on one thread as 0.4.0 did, and a page fault can delay its writes by up to 7 ms while its cache grows.
 
+| Anchor | Kills of the new daemon, each after an export through its node cache | With several threads | Ended anchors | Failed writes beside them |
+|---|---|---|---|---|
+| 0.3.0 | 34,002 | 0 | 0 | 0 of 3,705 |
+| 0.4.0 | 34,003 | 0 | 0 | 0 of 3,657 |
+| 0.5.0 | 34,002 | 33,874 | 0 | 0 of 3,642 |
+
 The upgrade still kills one daemon of 0.4.0 under each old anchor. The new binary runs before that, and could avoid the window only by stopping the anchor or the old daemon's children with signals, which a crash of it would leave stopped. That was not built.
 
 **The anchor's other paths.** Reading them found two more ways to lose a node. `SIGXFSZ` from a log at its size limit ended the anchor. And a failed upgrade to a very long path made every later start message too large, so no daemon started again.
