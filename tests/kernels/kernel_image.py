@@ -99,7 +99,9 @@ def build_initramfs(image: KernelImage, output_path: Path) -> None:
             (root / name).mkdir()
         shutil.copy(SOURCE_DIRECTORY / "init", root)
         shutil.copytree(image.get_boot_module_directory(), root / "modules")
-        busybox_path = shutil.copy(image.directory / "bin" / "busybox", root)
+        # The copy cannot run while a child of another thread still has it open for writing.
+        busybox_path = image.directory / "bin" / "busybox"
+        shutil.copy(busybox_path, root)
         names = "".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*")))
         subprocess.run(
             [busybox_path, "cpio", "-o", "-H", "newc"],
