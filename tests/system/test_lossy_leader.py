@@ -10,6 +10,12 @@ from harness.known_issues import mark_known_issue
 from harness.waiting import FAILOVER_SECONDS
 
 
+def write_within_failover(writer):
+    start_time = time.monotonic()
+    writer.write_bytes(0, os.urandom(1 << 20))
+    assert time.monotonic() - start_time < FAILOVER_SECONDS
+
+
 def write_beside_packet_loss(start_cluster, is_inbound_only, **loss):
     cluster = start_cluster(4, "256MiB", uses_namespaces=True)
     cluster.create_volume("v", kind="block", size="8MiB")
@@ -23,9 +29,7 @@ def write_beside_packet_loss(start_cluster, is_inbound_only, **loss):
         cluster.drop_packets(links, **loss),
     ):
         for _ in range(10):
-            start_time = time.monotonic()
-            writer.write_bytes(0, os.urandom(1 << 20))
-            assert time.monotonic() - start_time < FAILOVER_SECONDS
+            write_within_failover(writer)
 
 
 @pytest.mark.long_fault
