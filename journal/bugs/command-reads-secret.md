@@ -16,7 +16,8 @@ But the command appended a `cp` to a script of its user, and after that script's
 
 **Why `run` cannot fix it.** A process with the ids of the secret's reader can also change that user's programs, shell profile and scheduled jobs, which then run
 outside any restriction. Only other ids, or a sandbox around the whole job, separate the two. That is `--user`. Refusing `--cache` without it would end every use without root.
-A credential for one key would remove the need for the secret, and is a new feature.
+A tenant's token has since removed the need for the secret, and the command can then read only that token.
+The same argument holds for any way of passing a credential: whatever lets the user start `run` also lets the command start it.
 
 **Tests.** In `tests/system/test_run_processes.py`, `test_command_of_another_user_cannot_read_the_secret` passes, and
 `test_command_of_the_same_user_cannot_read_the_secret` is expected to fail.

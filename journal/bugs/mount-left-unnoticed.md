@@ -1,6 +1,6 @@
 # A mount took a job's writes and left unnoticed (partly open)
 
-The limit of 63 other mounts and the false failure for a hard link are superseded by [a later entry](rename-watcher-side-effects.md).
+The limit of 63 other mounts and the false failure for a hard link are superseded by [a later entry](rename-watcher-side-effects.md), and most of what remains by [another](undone-change-redirected-writes.md).
 
 **Found by** an independent, model-run reading of the [previous fix](mount-inside-a-job.md). An independent, model-run test of the mount found the third and fourth cases.
 

@@ -121,6 +121,12 @@ bool Descendant::is_active() const { return has_thread_in_state(id, "RDTt"); }
 
 bool Descendant::is_stopped() const { return has_thread_in_state(id, "T"); }
 
+bool Descendant::is_stopping() const {
+  const std::optional<ProcessStatus> status = read_process_status(id);
+  return status && ((status->pending_signals & get_signal_mask(SIGSTOP)) != 0 ||
+                    has_thread_in_state(id, "Tt"));
+}
+
 std::vector<pid_t> Descendant::list_threads() const {
   return list_numeric_entries(fmt::format("/proc/{}/task", id));
 }
@@ -177,7 +183,8 @@ DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions) {
 }
 
 // A process with a pending SIGSTOP cannot fork, so a pass that finds no new process is the last.
-bool stop_descendants(std::vector<pid_t>& stopped_ids) {
+bool stop_descendants(StoppedDescendants& descendants) {
+  descendants.stopped_ids.clear();
   std::set<pid_t> visited_ids;
   bool is_permitted = true;
   for (bool has_found_process = true; is_permitted && std::exchange(has_found_process, false);) {
@@ -186,12 +193,20 @@ bool stop_descendants(std::vector<pid_t>& stopped_ids) {
         has_found_process = true;
         if (!process.is_stopped()) {
           is_permitted &= process.send_signal(SIGSTOP);
-          stopped_ids.push_back(process.id);
+          descendants.signalled_ids.push_back(process.id);
+        }
+        if (process.is_stopping()) {
+          descendants.stopped_ids.push_back(process.id);
         }
       }
     });
   }
   return is_permitted;
+}
+
+bool has_resumed_descendant(const StoppedDescendants& descendants) {
+  return std::ranges::any_of(descendants.stopped_ids,
+                             [](pid_t id) { return !Descendant{.id = id}.is_stopping(); });
 }
 
 void resume_descendants(const std::vector<pid_t>& stopped_ids) {

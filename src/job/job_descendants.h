@@ -18,6 +18,8 @@ struct Descendant {
   [[nodiscard]] bool is_active() const;
   // Returns whether a signal has stopped it.
   [[nodiscard]] bool is_stopped() const;
+  // Also true while SIGSTOP is pending, and during a stop by a tracer.
+  [[nodiscard]] bool is_stopping() const;
   [[nodiscard]] std::vector<pid_t> list_threads() const;
 
   pid_t id = 0;
@@ -40,9 +42,16 @@ std::vector<DescendantRecord> describe_descendants(const JobSessions& sessions);
 // `id` comes from waitid(), and has not been reaped.
 DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions);
 
-// Sends SIGSTOP to each descendant that is not stopped, and appends its id to `stopped_ids`.
-// Returns false if this process may not signal one of them.
-[[nodiscard]] bool stop_descendants(std::vector<pid_t>& stopped_ids);
+struct StoppedDescendants {
+  std::vector<pid_t> signalled_ids;  // Parents precede their children.
+  std::vector<pid_t> stopped_ids;  // Also has those that were stopped before, and none that exits.
+};
+
+// Sends SIGSTOP to each descendant that is not stopped, and adds it to `descendants`. Returns false
+// if this process may not signal one of them.
+[[nodiscard]] bool stop_descendants(StoppedDescendants& descendants);
+// Returns whether one of them has run since, because another process has sent it SIGCONT.
+[[nodiscard]] bool has_resumed_descendant(const StoppedDescendants& descendants);
 // Sends SIGCONT to children before their parents, since a shell or sudo reacts to a stopped child.
 void resume_descendants(const std::vector<pid_t>& stopped_ids);
 

@@ -71,7 +71,8 @@ void JobProcess::update_lease_timer() {
       .it_value = to_timespec(stop_time_ == kNever ? 0ns : std::max(stop_time_ - Time(), 1ns))};
   timerfd_settime(lease_timer_.get(), TFD_TIMER_ABSTIME, &value, nullptr);
   if (const std::optional<int> count = std::exchange(stop_count_, std::nullopt)) {
-    status_.has_run_without_lease = has_missed_write_ = false;
+    status_.has_run_without_lease = false;
+    had_missed_write_ = std::exchange(has_missed_write_, false);
     send_job_message(socket_, {MessageType::kResumeDescendants, *count});
   }
 }
@@ -139,6 +140,7 @@ void JobProcess::handle_message(const JobMessage& message) {
       break;
     case MessageType::kDescendantsStopped:
       stop_count_ = message.value;
+      had_missed_write_ = false;
       update_lease_timer();
       break;
     case MessageType::kHelperDied:
@@ -146,6 +148,7 @@ void JobProcess::handle_message(const JobMessage& message) {
       break;
     case MessageType::kStopWasLate:
       status_.has_run_without_lease = true;
+      has_missed_write_ |= message.value != 0 && had_missed_write_;
       break;
     case MessageType::kAllExited:
       status_.may_have_descendants = false;

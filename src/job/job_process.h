@@ -75,6 +75,7 @@ class JobProcess {
   Time timer_time_ = kNever;       // The first expiration of lease_timer_.
   std::optional<int> stop_count_;  // Of the supervisor, while the descendants are stopped.
   bool has_missed_write_ = false;  // Since the descendants were last resumed.
+  bool had_missed_write_ = false;  // Its value at that request, until the next stop.
   Time last_activity_time_;
   bool is_sample_pending_ = false;
   JobStatus status_;

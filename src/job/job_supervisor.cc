@@ -116,7 +116,8 @@ class JobSupervisor {
       }
       wait_for_event();
     }
-    if (pollfd timer{lease_timer_.get(), POLLIN}; poll(&timer, 1, /*timeout=*/0) > 0) {
+    if (pollfd timer{lease_timer_.get(), POLLIN};
+        poll(&timer, 1, /*timeout=*/0) > 0 || has_resumed_descendant(stopped_)) {
       handle_lease_timer();
     }
     send_job_message(
@@ -184,18 +185,23 @@ class JobSupervisor {
     } else if (message.type == MessageType::kKillDescendants) {
       must_kill_ = true;
     } else if (message.type == MessageType::kResumeDescendants && message.value == stop_count_) {
-      resume_descendants(std::exchange(stopped_ids_, {}));
+      if (has_resumed_descendant(stopped_)) {
+        handle_lease_timer();
+      } else {
+        resume_descendants(std::exchange(stopped_, {}).signalled_ids);
+      }
     }
   }
 
-  // A descendant that has run beyond the timer's second expiration may have used old data. The read
-  // fails if `ramvol run` has just set a later time.
+  // A descendant that has run beyond the timer's second expiration, or since the previous stop, may
+  // have used old data. The read fails if `ramvol run` has just set a later time.
   void handle_lease_timer() {
-    const bool are_stopped = stop_descendants(stopped_ids_);
+    const bool was_resumed = has_resumed_descendant(stopped_);
+    const bool are_stopped = stop_descendants(stopped_);
     std::uint64_t expiration_count = 0;
     std::ignore = read(lease_timer_.get(), &expiration_count, sizeof(expiration_count));
-    if (!are_stopped || expiration_count > 1) {
-      send_job_message(socket_, {MessageType::kStopWasLate});
+    if (!are_stopped || was_resumed || expiration_count > 1) {
+      send_job_message(socket_, {MessageType::kStopWasLate, was_resumed ? 1 : 0});
     }
     const itimerspec disarmed_value{};
     timerfd_settime(lease_timer_.get(), 0, &disarmed_value, nullptr);
@@ -222,7 +228,7 @@ class JobSupervisor {
   pid_t command_pid_ = 0;
   std::optional<DescendantReaper> reaper_;
   std::set<pid_t> terminated_ids_;
-  std::vector<pid_t> stopped_ids_;  // Parents precede their children.
+  StoppedDescendants stopped_;
   int stop_count_ = 0;
   bool must_kill_ = false;
 };

@@ -51,8 +51,10 @@ struct JobMessage {
     kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
     kDescendantsFailed,      // Has the records of the orphans that failed. Precedes kAllExited.
     kDescendantsStopped,     // Has the number of such messages so far.
-    kStopWasLate,            // Precedes that message if a descendant may have run beyond the lease.
-    kHelperDied,             // Precedes a SIGKILL that was not requested.
+    // Precedes that message if a descendant may have run beyond the lease. Has 1 if it has run
+    // since the previous such message, whose kResumeDescendants is then void.
+    kStopWasLate,
+    kHelperDied,  // Precedes a SIGKILL that was not requested.
     kAllExited,
   };
 

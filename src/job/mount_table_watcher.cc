@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <fstream>
 
 #include "base/error.h"
@@ -14,6 +15,7 @@
 #include "base/thread_priority.h"
 #include "fuse/thread_state.h"
 #include "job/job_identity.h"
+#include "net/boot_clock.h"
 #include "os/mount_status.h"
 
 namespace ramvol {
@@ -74,7 +76,20 @@ void MountTableWatcher::watch_renames() {
 
 void MountTableWatcher::check_path_walk(pid_t thread_id) {
   const MountEntry* mount = outer_mount_;
-  if (mount != nullptr && is_unmounting(thread_id) && !is_ancestor_process(getpid(), thread_id)) {
+  if (mount == nullptr) {
+    return;
+  }
+  if (std::exchange(last_walker_id_, thread_id) != thread_id) {
+    is_last_walker_in_job_ =
+        tgkill(getpid(), thread_id, 0) == 0 || is_ancestor_process(getpid(), thread_id);
+  }
+  const bool is_unmount = is_unmounting(thread_id);
+  if (is_last_walker_in_job_) {
+    has_own_unmount_ = has_own_unmount_ || is_unmount;
+    return;
+  }
+  has_foreign_walk_ = true;
+  if (is_unmount) {
     path_walk_result_ =
         make_error(ErrorCode::kSystem,
                    "pid={}, which the command did not start, unmounted another file system inside "
@@ -88,12 +103,19 @@ Result<void> MountTableWatcher::stop_watching() {
   thread_.join();
   const MountTable table;
   check_mount_table(table);
+  RAMVOL_RETURN_IF_ERROR(path_walk_result_);
   RAMVOL_RETURN_IF_ERROR(table_result_);
   if (const auto path = rename_watcher_.find_renamed_path()) {
     return make_error(
         ErrorCode::kSystem,
         "path={} was moved while the command ran, so writes meanwhile did not reach the volume",
         path->string());
+  }
+  if (const auto path = rename_watcher_.find_replaced_link()) {
+    return make_error(ErrorCode::kSystem,
+                      "link={} was replaced twice in quick succession while the command ran, so "
+                      "writes meanwhile may not have reached the volume",
+                      path->string());
   }
   if (const MountEntry* mount = outer_mount_) {
     return make_error(ErrorCode::kSystem,
@@ -102,11 +124,12 @@ Result<void> MountTableWatcher::stop_watching() {
                       table.find_inner_mount(mount->mount_id, mounts_)->directory.string(),
                       mount->directory.string());
   }
-  return path_walk_result_;
+  return {};
 }
 
 void MountTableWatcher::check_mount_table(const MountTable& table) {
   const MountEntry* outer_mount = nullptr;
+  const bool had_other_file_system = std::exchange(has_other_file_system_, false);
   for (const MountEntry& mount : mounts_) {
     if (table.is_hidden(mount)) {
       table_result_ =
@@ -127,7 +150,20 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
                      inner_mount->directory.string(), mount.directory.string());
     } else if (table.find_inner_mount(mount.mount_id, mounts_) != nullptr) {
       outer_mount = &mount;
+      has_other_file_system_ |=
+          table.find_inner_mount(mount.mount_id, mounts_, /*includes_volumes=*/false) != nullptr;
     }
+  }
+  // An unmount through a descriptor or from an outer PID namespace shows no thread.
+  if (had_other_file_system && !has_other_file_system_ && has_foreign_walk_ && !has_own_unmount_) {
+    table_result_ =
+        make_error(ErrorCode::kSystem,
+                   "a process that the command did not start may have unmounted another "
+                   "file system inside directory={}, so writes there did not reach the volume",
+                   outer_mount_.load()->directory.string());
+  }
+  if (had_other_file_system ? !has_other_file_system_ : outer_mount == nullptr) {
+    has_foreign_walk_ = has_own_unmount_ = false;
   }
   if (outer_mount_.exchange(outer_mount) != outer_mount) {
     inner_mount_observer_();
@@ -142,7 +178,7 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
 }
 
 // The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
-// A rename does not wake poll(), and rename_watcher_ omits some paths.
+// A rename does not wake poll(), and rename_watcher_ only samples some paths.
 void MountTableWatcher::watch_mount_table() {
   constexpr int kRenameCheckIntervalMs = 100;
   raise_thread_priority();
@@ -155,15 +191,20 @@ void MountTableWatcher::watch_mount_table() {
            !std::ranges::all_of(locations, &MountLocation::is_certainly_unchanged);
   };
   check_mount_table(MountTable());
-  while (descriptors[0].revents == 0) {
+  for (Time sample_time; descriptors[0].revents == 0;) {
     poll(descriptors.data(), descriptors.size(), table_result_ ? kRenameCheckIntervalMs : -1);
+    if (descriptors[2].revents != 0) {
+      rename_watcher_.read_events();
+    }
     if ((descriptors[1].revents != 0 && may_have_changed()) ||
         std::ranges::any_of(directories_, &MountDirectory::has_moved) ||
         std::ranges::any_of(links_, &SymbolicLink::is_replaced)) {
       check_mount_table(MountTable());
     }
-    if (descriptors[2].revents != 0) {
-      rename_watcher_.read_events();
+    rename_watcher_.confirm_links();
+    if (const Time now = read_boot_clock(); now >= sample_time) {
+      rename_watcher_.sample_times();
+      sample_time = now + std::chrono::milliseconds(kRenameCheckIntervalMs);
     }
   }
 }

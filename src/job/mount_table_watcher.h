@@ -52,6 +52,12 @@ class MountTableWatcher {
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
   Result<void> path_walk_result_;
+  bool has_other_file_system_ = false;  // An inner mount is no volume. Belongs to thread_.
+  // What check_path_walk() has seen since that mount appeared.
+  std::atomic<bool> has_foreign_walk_ = false;
+  std::atomic<bool> has_own_unmount_ = false;
+  pid_t last_walker_id_ = -1;
+  bool is_last_walker_in_job_ = false;
   std::function<void()> inner_mount_observer_ = [] {};
   FileDescriptor mount_table_;
   FileDescriptor stop_receiver_;

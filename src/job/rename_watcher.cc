@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <utility>
@@ -17,6 +18,16 @@ struct statx read_cached_path_status(const std::filesystem::path& path) {
   statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE,
         &status);
   return status;
+}
+
+struct statx read_cached_times(const FileDescriptor& file) {
+  struct statx status{};
+  statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status);
+  return status;
+}
+
+bool is_same_timestamp(const statx_timestamp& first, const statx_timestamp& second) {
+  return first.tv_sec == second.tv_sec && first.tv_nsec == second.tv_nsec;
 }
 
 // A user has 128 instances by default, in all namespaces together, and no interface counts them.
@@ -43,13 +54,61 @@ void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths)
     if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
       continue;
     }
-    const int watch_id =
-        inotify_add_watch(inotify_.get(), (is_link ? path.parent_path() : path).c_str(),
-                          (is_link ? IN_MOVED_FROM : IN_MOVE_SELF) | IN_DONT_FOLLOW | IN_MASK_ADD);
+    const int watch_id = inotify_add_watch(
+        inotify_.get(), (is_link ? path.parent_path() : path).c_str(),
+        (is_link ? IN_MOVE | IN_CREATE | IN_DELETE : IN_MOVE_SELF) | IN_DONT_FOLLOW | IN_MASK_ADD);
     if (watch_id >= 0) {
       paths_by_watch_id_.emplace(watch_id, WatchedPath{path, status.stx_ino, is_link});
+      continue;
+    }
+    SampledPath& sampled =
+        sampled_paths_.emplace_back(SampledPath{{path, status.stx_ino, is_link}});
+    sampled.file.reset(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    sampled.parent.reset(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    sampled.status = read_cached_times(sampled.file);
+    sampled.parent_status = read_cached_times(sampled.parent);
+  }
+}
+
+// A rename changes the ctime of its inode, none of its other attributes, and the parent's mtime.
+void RenameWatcher::sample_times() {
+  for (SampledPath& sampled : sampled_paths_) {
+    const struct statx old = std::exchange(sampled.status, read_cached_times(sampled.file));
+    const struct statx old_parent =
+        std::exchange(sampled.parent_status, read_cached_times(sampled.parent));
+    const struct statx& status = sampled.status;
+    sampled.was_renamed |=
+        !is_same_timestamp(status.stx_ctime, old.stx_ctime) &&
+        is_same_timestamp(status.stx_mtime, old.stx_mtime) &&
+        std::tie(status.stx_mode, status.stx_uid, status.stx_gid, status.stx_nlink) ==
+            std::tie(old.stx_mode, old.stx_uid, old.stx_gid, old.stx_nlink) &&
+        !is_same_timestamp(sampled.parent_status.stx_mtime, old_parent.stx_mtime);
+  }
+}
+
+// A replacement since read_events() may have preceded the check, which then saw the later target.
+void RenameWatcher::confirm_links() {
+  std::vector<WatchedPath*> checked_links;
+  for (auto& [watch_id, watched] : paths_by_watch_id_) {
+    if (watched.replacement_count == 1) {
+      checked_links.push_back(&watched);
     }
   }
+  if (!checked_links.empty()) {
+    read_events();
+  }
+  for (WatchedPath* link : checked_links) {
+    link->replacement_count = link->replacement_count == 1 ? 0 : link->replacement_count;
+  }
+}
+
+std::optional<std::filesystem::path> RenameWatcher::find_replaced_link() const {
+  for (const auto& [watch_id, watched] : paths_by_watch_id_) {
+    if (watched.replacement_count > 1) {
+      return watched.path;
+    }
+  }
+  return std::nullopt;
 }
 
 void RenameWatcher::read_events() {
@@ -71,18 +130,27 @@ void RenameWatcher::handle_event(const inotify_event& event) {
         watched.is_link ? (event.mask & IN_MOVED_FROM) != 0 && watched.path.filename() == event.name
                         : (event.mask & IN_MOVE_SELF) != 0;
     watched.was_renamed |= (event.mask & IN_Q_OVERFLOW) != 0 || (watch_id == event.wd && is_rename);
+    if (watched.is_link && watch_id == event.wd && (event.mask & (IN_MOVED_TO | IN_CREATE)) != 0 &&
+        watched.path.filename() == event.name) {
+      ++watched.replacement_count;
+    }
   }
 }
 
 std::optional<std::filesystem::path> RenameWatcher::find_renamed_path() {
   read_events();
+  sample_times();
+  const auto is_restored = [](const WatchedPath& watched) {
+    return watched.was_renamed &&
+           read_cached_path_status(watched.path).stx_ino == watched.inode_number;
+  };
   for (const auto& [watch_id, watched] : paths_by_watch_id_) {
-    if (watched.was_renamed &&
-        read_cached_path_status(watched.path).stx_ino == watched.inode_number) {
+    if (is_restored(watched)) {
       return watched.path;
     }
   }
-  return std::nullopt;
+  const auto sampled = std::ranges::find_if(sampled_paths_, is_restored);
+  return sampled != sampled_paths_.end() ? std::optional(sampled->path) : std::nullopt;
 }
 
 }  // namespace ramvol

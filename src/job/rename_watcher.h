@@ -1,7 +1,9 @@
-// Detects a rename in the path of a job's directory that has been undone since.
+// Detects a rename, or the replacement of a link, in the path of a job's directory that has been
+// undone since.
 #pragma once
 
 #include <sys/inotify.h>
+#include <sys/stat.h>
 
 #include <cstdint>
 #include <filesystem>
@@ -15,13 +17,19 @@ namespace ramvol {
 
 class RenameWatcher {
  public:
-  // Each of `paths` is a directory or a symbolic link. It omits those that inotify refuses, as
-  // without read permission, and all of them if the user has few inotify instances left.
+  // Each of `paths` is a directory or a symbolic link. It only samples the times of those that
+  // inotify refuses, as without read permission, and of all if the user has few instances left.
   void watch_paths(const std::vector<std::filesystem::path>& paths);
 
   // While it is readable, call read_events(), so that the kernel's queue does not overflow.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
   void read_events();
+  // The caller has checked the target of every link since read_events(). A link that was replaced
+  // twice before this call may have had another target.
+  void confirm_links();
+  // Call it often, because a change of a directory's entries hides an earlier rename.
+  void sample_times();
+  [[nodiscard]] std::optional<std::filesystem::path> find_replaced_link() const;
   // Returns a watched path whose inode has been renamed since then, and is at that path again.
   [[nodiscard]] std::optional<std::filesystem::path> find_renamed_path();
 
@@ -32,12 +40,20 @@ class RenameWatcher {
     // A link can have other names, so its parent is watched, whose events name the entry.
     bool is_link = false;
     bool was_renamed = false;
+    int replacement_count = 0;  // Of a link, since its target was last confirmed.
+  };
+  struct SampledPath : WatchedPath {
+    FileDescriptor file;
+    FileDescriptor parent;
+    struct statx status{};
+    struct statx parent_status{};
   };
 
   void handle_event(const inotify_event& event);
 
   FileDescriptor inotify_;
   std::multimap<int, WatchedPath> paths_by_watch_id_;
+  std::vector<SampledPath> sampled_paths_;
 };
 
 }  // namespace ramvol

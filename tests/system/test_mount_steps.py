@@ -133,7 +133,10 @@ def test_publish_does_not_wait_for_a_daemon_that_is_older_than_the_mount(cluster
         cluster.run("unmount", directory, "--publish")
 
 
-@mark_known_issue("a mount cannot tell a killed writer from one that a step has stopped")
+@mark_known_issue(
+    "a mount cannot tell a killed writer from one that a step has stopped",
+    failure="returncode != 0",
+)
 def test_publish_is_refused_after_a_writer_was_killed(cluster):
     with mount_private_directory(cluster, "--output", "artifact") as directory:
         run_command("sh", "-c", "exec > $0/a; echo first; kill -KILL $$", directory, check=False)

@@ -96,7 +96,10 @@ def test_job_waits_for_a_detached_script_whose_writer_has_exited_unseen(cluster)
     job.assert_complete()
 
 
-@mark_known_issue("a detached process that has changed nothing is taken for an idle server")
+@mark_known_issue(
+    "a detached process that has changed nothing is taken for an idle server",
+    failure="cat $0/*",
+)
 def test_job_waits_for_a_detached_process_that_sleeps_before_its_first_change(cluster):
     script = "setsid sh -c 'sleep 2; printf \"first\\nsecond\\n\" > $0/a' $0 &"
     Job(cluster, "seal", script).assert_complete()
@@ -131,7 +134,10 @@ def test_failed_descendant_prevents_seal_and_publication(cluster, script):
         job.assert_incomplete("a descendant then ended")
 
 
-@mark_known_issue("the shell reaps its background process, and discards the exit code")
+@mark_known_issue(
+    "the shell reaps its background process, and discards the exit code",
+    failure="(0, True) == (1, False)",
+)
 def test_failed_process_that_the_command_has_reaped_prevents_the_seal(cluster):
     Job(cluster, "seal", "(echo first; exit 1) > $0/file & wait").assert_incomplete("")
 
@@ -178,6 +184,7 @@ def is_traced(process):
 
 @pytest.mark.parametrize("paused_name", ["run", "supervisor"])
 @pytest.mark.parametrize("kind", SEALED_KINDS)
+@pytest.mark.timed
 def test_pause_across_the_exit_hides_no_failed_writer(cluster, kind, paused_name):
     script = "exec 3> $0/file; sleep 60 & echo $! > ready; exec 3>&-; echo $$; cat"
     job = Job(cluster, kind, script)

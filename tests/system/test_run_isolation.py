@@ -297,9 +297,6 @@ def limit_inotify_instances(count):
     return ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
 
 
-UNWATCHED_RENAME_MARKS = [
-    requires_root, mark_known_issue("without inotify, a rename that is undone is not noticed")
-]
 BIND_SCRIPT = 'for index in $(seq 64); do mount --mkdir --bind $0 $0-$index; done; exec "$@"'
 UNREADABLE_ANCESTOR_PREFIX = [
     "setpriv", "--bounding-set=-dac_override,-dac_read_search",
@@ -311,8 +308,8 @@ UNREADABLE_ANCESTOR_PREFIX = [
     pytest.param([], id="watched"),
     pytest.param(["unshare", "--mount", RAMVOL, *make_arguments("other", "bound", BIND_SCRIPT)],
                  id="64-other-mounts", marks=requires_root),
-    pytest.param(UNREADABLE_ANCESTOR_PREFIX, id="unreadable", marks=UNWATCHED_RENAME_MARKS),
-    pytest.param(limit_inotify_instances(0), id="inotify-limit", marks=UNWATCHED_RENAME_MARKS),
+    pytest.param(UNREADABLE_ANCESTOR_PREFIX, id="unreadable", marks=requires_root),
+    pytest.param(limit_inotify_instances(0), id="inotify-limit", marks=requires_root),
 ])
 def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path, prefix):
     script = f"""cd {tmp_path}; run_pid=$PPID
@@ -326,6 +323,24 @@ def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path
     result = run_command(*prefix, RAMVOL, *arguments, env=cluster.environment, check=False,
                          cwd=tmp_path)
     assert result.returncode == 1 and b"moved" in result.stderr
+
+
+@requires_root
+@pytest.mark.parametrize("script, expected_code", [
+    ("for index in $(seq 30); do touch old/$index $index; chmod 7$((index % 2))0 old; "
+     "sleep 0.01; done", 0),
+    pytest.param("mv old new; mv new old; touch old/file", 1, marks=mark_known_issue(
+        "without inotify, a change of a directory's entries hides its undone rename",
+        failure="assert 0 == 1",
+    )),
+], ids=["other-changes", "hidden-rename"])
+def test_job_without_inotify_tells_a_rename_from_other_changes(
+    cluster, tmp_path, script, expected_code
+):
+    arguments = make_arguments("job", tmp_path / "old/job", script, "--config", cluster.config_path)
+    result = run_command(*limit_inotify_instances(0), RAMVOL, *arguments, env=cluster.environment,
+                         check=False, cwd=tmp_path)
+    assert result.returncode == expected_code, result.stderr
 
 
 @requires_root
@@ -364,9 +379,7 @@ UNMOUNT_BY_DESCRIPTOR = "exec 3< $0; umount --lazy --no-canonicalize /proc/self/
 @pytest.mark.parametrize("options, unmount_script", [
     pytest.param([], UNMOUNT_BY_PATH, id="default"),
     pytest.param(["--async"], UNMOUNT_BY_PATH, id="async"),
-    pytest.param([], UNMOUNT_BY_DESCRIPTOR, id="descriptor", marks=mark_known_issue(
-        "an inner mount that is unmounted through a descriptor is not noticed"
-    )),
+    pytest.param([], UNMOUNT_BY_DESCRIPTOR, id="descriptor"),
 ])
 def test_job_fails_after_a_foreign_inner_mount_has_left(cluster, tmp_path, options, unmount_script):
     script = "touch $0/inner/file; read line"
@@ -380,7 +393,6 @@ def test_job_fails_after_a_foreign_inner_mount_has_left(cluster, tmp_path, optio
 
 
 @requires_root
-@mark_known_issue("an inner mount that is unmounted from an outer PID namespace is not noticed")
 def test_job_fails_after_an_inner_mount_of_an_outer_pid_namespace_has_left(cluster, tmp_path):
     script = f"""
     mount -t tmpfs none {tmp_path}; mount --make-shared {tmp_path}; cd {tmp_path}; mkfifo 1 2 3 4
@@ -403,6 +415,16 @@ def test_other_processes_may_use_an_inner_mount_of_the_command(cluster, tmp_path
         run_command(program, tmp_path / "inner")
     assert_error(run_job(cluster, "second", tmp_path / "inner/job", "true"), "busy")
     assert finish_job(job) == 0
+
+
+@requires_root
+def test_command_may_unmount_its_inner_mounts_at_once_or_through_a_descriptor(cluster, tmp_path):
+    script = f"""mkdir $0/inner
+    for index in $(seq 20); do mount -t tmpfs none $0/inner; umount $0/inner; done
+    mount -t tmpfs none $0/inner; sleep 0.2; sh -ec '{UNMOUNT_BY_DESCRIPTOR}' $0/inner
+    """
+    result = run_job(cluster, "key", tmp_path, script, source_option="--cache")
+    assert result.returncode == 0, result.stderr
 
 
 @requires_root

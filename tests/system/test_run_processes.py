@@ -140,9 +140,7 @@ def test_root_removes_the_dead_mount_of_a_user(home):
     ("ln -sfn second link", 1),
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
-    pytest.param("ln -sfn second link; ln -sfn first link", 1, marks=mark_known_issue(
-        "a link that is replaced and restored within 100 ms is noticed only by chance"
-    )),
+    ("kill -STOP $RUN_ID; ln -sfn second link; ln -sfn first link; kill -CONT $RUN_ID", 1),
 ], ids=[
     "same-target", "other-spelling", "backup", "other-target", "directory", "restored",
     "restored-immediately",
@@ -151,7 +149,7 @@ def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_cod
     script = f"""
     {AS_NOBODY} mkdir first second; ln -s first link
     {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- \\
-        sh -ec 'sleep 0.2; {change}'
+        sh -ec 'RUN_ID=${{RAMVOL_JOB_IDS%%.*}}; sleep 0.2; {change}'
     """
     result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == expected_code, result.stderr

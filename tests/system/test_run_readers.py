@@ -112,6 +112,28 @@ def test_job_survives_a_pause_with_its_supervisor_if_nothing_is_written(job, doe
     assert (process.wait(30), log_path.read_text().splitlines()[-1]) == (0, "page b'old'")
 
 
+@pytest.mark.parametrize("does_command_exit", [False, True], ids=["running", "exited"])
+@pytest.mark.parametrize("is_written", [False, True], ids=["unchanged", "written"])
+def test_sigcont_beside_a_paused_reader_fails_the_job_only_after_a_write(
+    writer, job, is_written, does_command_exit
+):
+    process, command, log_path = job
+    supervisor = command.parent()
+    with pause_processes([process]):
+        if is_written:
+            change_file(writer)
+        wait_until(lambda: is_stopped(command), "the command was stopped")
+        wait_until(lambda: supervisor.status() == psutil.STATUS_SLEEPING, "the stop was complete")
+        command.resume()
+        if does_command_exit:
+            command.terminate()
+            wait_until(lambda: not is_alive(command), "the command had exited")
+    if not is_written:
+        process.stdin.close()
+    expected_code = EXIT_CODES["expired"] if is_written else 143 if does_command_exit else 0
+    assert process.wait(30) == expected_code, log_path.read_text()
+
+
 def test_command_is_killed_with_its_reader(job):
     process, command, _ = job
     send_signal([process], signal.SIGKILL)

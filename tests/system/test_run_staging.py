@@ -25,7 +25,7 @@ from harness.waiting import FAILOVER_SECONDS, wait_until
 
 pytestmark = requires_staging
 SIZE_BYTES = 256 * MIB
-IN_CLOSE_NOWRITE = 0x10
+IN_ACCESS = 1
 
 
 @pytest.fixture
@@ -279,6 +279,7 @@ def test_ignored_refusal_after_the_command_prevents_the_publication(cluster, dir
     assert_unpublished(cluster)
 
 
+@pytest.mark.timed
 def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, directory):
     job = WaitingJob(cluster, directory)
     with (directory / "file").open("wb") as file:
@@ -290,7 +291,10 @@ def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, di
     assert job.process.wait(60) == 1
 
 
-@mark_known_issue("no counter of ENOSPC is attached to a writer that starts after the command")
+@mark_known_issue(
+    "no counter of ENOSPC is attached to a writer that starts after the command",
+    failure="assert 0 == 1",
+)
 def test_refused_allocation_of_a_late_outside_writer_prevents_the_publication(cluster, directory):
     job = WaitingJob(cluster, directory)
     with subprocess.Popen(["sh", "-c", "cat > file"], cwd=directory, stdin=subprocess.PIPE):
@@ -376,14 +380,14 @@ def test_reader_of_a_removed_file_does_not_delay_the_publication(cluster, direct
 
 def test_writer_during_the_import_of_a_tree_that_stays_writable_fails_the_job(cluster, directory):
     job = WaitingJob(cluster, directory)
-    run_step("import os, sys; os.mknod(sys.argv[1])", directory / "file")  # No upload opens it.
-    run_command("touch", directory / "log")
+    run_command("sh", "-ec", "echo data > file; head -c 4M /dev/zero > log", cwd=directory)
+    wait_until(lambda: get_stored_bytes(cluster) >= 3 * MIB, "both files were uploaded")
     with open(LIBC.inotify_init(), "rb", buffering=0) as events, (directory / "log").open():
-        LIBC.inotify_add_watch(events.fileno(), bytes(directory / "file"), IN_CLOSE_NOWRITE)
+        LIBC.inotify_add_watch(events.fileno(), bytes(directory / "file"), IN_ACCESS)
         with cluster.pause_daemons(*(node["name"] for node in cluster.list_nodes())):
             run_command("rm", directory / "log")
             job.process.stdin.close()
-            events.read(4096)  # The job has found that the file is not open for writing.
+            events.read(4096)  # The import has begun, and verifies the upload.
             writer = (directory / "file").open("wb")
         with writer:
             exit_code = job.process.wait(60)
@@ -442,6 +446,7 @@ def block_lock_holder(holder):
     wait_until(lambda: "fuse" in Path(f"/proc/{holder.pid}/stack").read_text(), "it was blocked")
 
 
+@pytest.mark.timed
 def test_job_serves_its_mounts_while_it_inspects_a_blocked_descendant(cluster, directory, writer):
     script = f"""echo data > $0/file; {sys.executable} -c '{LOCK_HOLDER_SCRIPT}' $0/file $1 &
         echo ready $!; cat"""
@@ -458,6 +463,7 @@ def test_job_serves_its_mounts_while_it_inspects_a_blocked_descendant(cluster, d
     assert job.process.wait(60) == 0, job.log_path.read_text()
 
 
+@pytest.mark.timed
 def test_publication_does_not_wait_for_a_blocked_process_of_another_job(cluster, directory, writer):
     cluster.run("mount", "--output", "out", directory, "--size", SIZE_BYTES, "--detach")
     run_command("sh", "-c", "echo data > file", cwd=directory)
