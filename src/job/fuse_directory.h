@@ -15,7 +15,7 @@ class FuseDirectory : public JobDirectory {
   Result<void> discard() override { return mount_->stop(); }
 
   [[nodiscard]] DirectoryActivity get_activity() const override;
-  [[nodiscard]] const WriterHistory& get_writers() const override { return writers_; }
+  [[nodiscard]] WriterHistory& get_writers() override { return writers_; }
   [[nodiscard]] std::optional<Error> get_last_error() const override {
     return mount_->get_last_error();
   }

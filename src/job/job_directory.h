@@ -47,7 +47,7 @@ class JobDirectory {
   // make all later changes slower, so it must not precede the command's exit.
   [[nodiscard]] virtual DirectoryActivity get_activity() const = 0;
   // get_activity() brings it up to date.
-  [[nodiscard]] virtual const WriterHistory& get_writers() const = 0;
+  [[nodiscard]] virtual WriterHistory& get_writers() = 0;
   // Returns the error that has ended the writer, or else the cause of the latest system call that
   // failed because of the volume.
   [[nodiscard]] virtual std::optional<Error> get_last_error() const = 0;

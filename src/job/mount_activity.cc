@@ -58,6 +58,9 @@ void MountActivity::record_request(const ObservedRequest& request) {
     last_writer_id_ = request.thread_id;
     writers_.record_change(request.thread_id, last_change_time_);
   }
+  if (request.opcode == FUSE_FLUSH) {  // Not sent for a file that is only read.
+    writers_.record_close(request.thread_id);
+  }
   if (request.opcode == FUSE_RELEASE && has_writable_files_()) {
     last_writable_file_time_ = read_boot_clock();
   }

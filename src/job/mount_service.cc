@@ -130,6 +130,9 @@ class MountService {
     if (!result) {
       for (const JobOutput& output : outputs) {
         output.mount->thaw_tree();
+        if (publish_listener_->has_waiting_requester()) {
+          output.mount->get_writers().acknowledge_step_writers();
+        }
       }
       is_publish_requested_ = false;
       publish_listener_->send_result(result);

@@ -1,7 +1,11 @@
 #include "job/writer_history.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
+
+#include <array>
+#include <csignal>
 
 #include "net/boot_clock.h"
 #include "os/mount_users.h"
@@ -16,6 +20,18 @@ constexpr Duration kWriterRecordInterval = 100ms;
 bool has_process_exited(const FileDescriptor& pidfd) {
   pollfd descriptor{pidfd.get(), POLLIN};
   return poll(&descriptor, 1, /*timeout=*/0) > 0;
+}
+
+// Since Linux 6.15, PIDFD_GET_INFO has the wait status of a process that has been reaped.
+bool was_reaped_after_sigkill(const FileDescriptor& pidfd) {
+  constexpr std::uint64_t kExitMask = 1U << 3;
+  struct {
+    std::uint64_t mask = kExitMask;
+    std::array<std::uint32_t, 13> other_fields{};
+    std::int32_t wait_status = 0;
+  } info;
+  return ioctl(pidfd.get(), _IOWR(0xFF, 11, info), &info) == 0 && (info.mask & kExitMask) != 0 &&
+         info.wait_status == SIGKILL;
 }
 
 }  // namespace
@@ -70,6 +86,26 @@ void WriterHistory::record_process(pid_t process_id, Time now) {
       pidfd.is_valid()) {
     step_processes_[process_id] = std::move(pidfd);
   }
+}
+
+// A step stops its own processes with SIGTERM, and reports the failure of those that it runs.
+void WriterHistory::record_close(pid_t thread_id) {
+  if (step_processes_.empty()) {
+    return;
+  }
+  const std::optional<ProcessStatus> status = read_process_status(thread_id);
+  const auto process = step_processes_.find(status ? status->process_id : thread_id);
+  if (process != step_processes_.end() && !acknowledged_ids_.contains(process->first) &&
+      ((status && (status->pending_signals & get_signal_mask(SIGKILL)) != 0) ||
+       was_reaped_after_sigkill(process->second))) {
+    killed_writer_id_ = process->first;
+  }
+}
+
+void WriterHistory::acknowledge_step_writers() {
+  const std::vector<pid_t> ids = list_step_writers();
+  acknowledged_ids_.insert(ids.begin(), ids.end());
+  killed_writer_id_ = 0;
 }
 
 void WriterHistory::record_lost_changes(Time earliest_time) {

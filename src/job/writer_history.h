@@ -19,6 +19,8 @@ class WriterHistory {
 
   // `thread_id` has made a change since `earliest_time`. It may have exited.
   void record_change(pid_t thread_id, Time earliest_time);
+  // `thread_id` has closed a writable file. It may have exited.
+  void record_close(pid_t thread_id);
   // Any process may have made a change since `earliest_time`.
   void record_lost_changes(Time earliest_time);
 
@@ -30,6 +32,10 @@ class WriterHistory {
   [[nodiscard]] std::vector<pid_t> list_writer_ids() const;
   // Returns the writers that still run, and were started after start_tracking_steps().
   [[nodiscard]] std::vector<pid_t> list_step_writers() const;
+  // Returns one of those writers that SIGKILL has ended with a file open, or 0.
+  [[nodiscard]] pid_t get_killed_writer_id() const { return killed_writer_id_; }
+  // The user has been told of that writer, and to end those that run. So their kills count no more.
+  void acknowledge_step_writers();
 
  private:
   struct Interval {
@@ -51,7 +57,9 @@ class WriterHistory {
   bool tracks_steps_ = false;
   absl::flat_hash_set<pid_t> initial_ids_;                     // Of the processes before the steps.
   absl::flat_hash_map<pid_t, FileDescriptor> step_processes_;  // The values are pidfds.
-  std::size_t prune_count_ = 0;                                // Of step_processes_.
+  absl::flat_hash_set<pid_t> acknowledged_ids_;
+  pid_t killed_writer_id_ = 0;
+  std::size_t prune_count_ = 0;  // Of step_processes_.
 };
 
 }  // namespace ramvol

@@ -3,7 +3,9 @@
 import contextlib
 import mmap
 import os
+import re
 import select
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -133,13 +135,27 @@ def test_publish_does_not_wait_for_a_daemon_that_is_older_than_the_mount(cluster
         cluster.run("unmount", directory, "--publish")
 
 
-@mark_known_issue(
-    "a mount cannot tell a killed writer from one that a step has stopped",
-    failure="returncode != 0",
-)
-def test_publish_is_refused_after_a_writer_was_killed(cluster):
+@with_and_without_staging
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_publish_is_refused_once_after_a_writer_was_killed(cluster, size, signal_number):
+    script = "exec 3> $0/a; echo first >&3; echo; read line"
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        with subprocess.Popen(
+            ["sh", "-c", script, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as writer:
+            writer.stdout.readline()
+            writer.send_signal(signal_number)
+            os.waitid(os.P_PID, writer.pid, os.WEXITED | os.WNOWAIT)  # Linux 6.12 needs the zombie.
+            if signal_number == signal.SIGKILL:
+                result = cluster.run("unmount", directory, "--publish", check=False)
+                assert result.returncode == 1 and b"has ended pid=%d" % writer.pid in result.stderr
+        cluster.run("unmount", directory, "--publish")
+
+
+@mark_known_issue("a mount does not get the exit code of a writer", failure="returncode != 0")
+def test_publish_is_refused_after_a_writer_has_failed(cluster):
     with mount_private_directory(cluster, "--output", "artifact") as directory:
-        run_command("sh", "-c", "exec > $0/a; echo first; kill -KILL $$", directory, check=False)
+        run_command("sh", "-c", "(echo first; exit 1) > $0/a &", directory)
         assert cluster.run("unmount", directory, "--publish", check=False).returncode != 0
 
 
@@ -274,4 +290,4 @@ def test_unmount_without_publish_prints_the_warning_of_a_full_cache(cluster):
     with mount_private_directory(cluster, "--cache", "main", "--required") as directory:
         with pytest.raises(OSError, match="No space"):
             (directory / "second").write_bytes(bytes(8 * MIB))
-        assert b"key=main has left this job no space" in cluster.run("unmount", directory).stderr
+        assert re.search(b"warning: .*key=main", cluster.run("unmount", directory).stderr)

@@ -15,13 +15,21 @@ bool add_file_system_mark(const FileDescriptor& group, int root, std::uint64_t e
   return fanotify_mark(group.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, events, root, ".") == 0;
 }
 
+void append_process_id(std::vector<pid_t>& ids, pid_t id) {
+  if (ids.empty() || ids.back() != id) {
+    ids.push_back(id);
+  }
+}
+
 // `event` has one record with a file handle after its metadata, unless it reports an overflow.
 void add_fanotify_event(Bytes event, ChangeReport& report) {
   const auto metadata = load_record<fanotify_event_metadata>(event);
   // The kernel reports the deletion of an inode when its last user has gone, which changes nothing.
-  if ((metadata.mask & ~(FAN_DELETE_SELF | FAN_ONDIR)) != 0 &&
-      (report.process_ids.empty() || report.process_ids.back() != metadata.pid)) {
-    report.process_ids.push_back(metadata.pid);
+  if ((metadata.mask & ~(FAN_DELETE_SELF | FAN_ONDIR)) != 0) {
+    append_process_id(report.process_ids, metadata.pid);
+  }
+  if ((metadata.mask & FAN_CLOSE_WRITE) != 0) {
+    append_process_id(report.closing_process_ids, metadata.pid);
   }
   report.has_dropped_events |= (metadata.mask & FAN_Q_OVERFLOW) != 0;
   if ((metadata.mask & (FAN_CLOSE_WRITE | FAN_DELETE_SELF)) != 0 &&

@@ -22,6 +22,7 @@ struct ChangeReport {
   bool has_dropped_events = false;
   // Of the changes, in order. 0 for a process in another PID namespace, and for dropped events.
   std::vector<pid_t> process_ids;
+  std::vector<pid_t> closing_process_ids;  // The same for the closes of writable files.
   std::vector<FileEvent> file_events;
 };
 

@@ -126,6 +126,9 @@ void StagedDirectory::read_changes(Time change_time) const {
   for (const pid_t process_id : report.process_ids) {
     writers_.record_change(process_id, previous_read_time);
   }
+  for (const pid_t process_id : report.closing_process_ids) {
+    writers_.record_close(process_id);
+  }
   if (report.has_dropped_events) {
     writers_.record_lost_changes(previous_read_time);
   }

@@ -27,7 +27,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   Result<void> discard() override;
 
   [[nodiscard]] DirectoryActivity get_activity() const override;
-  [[nodiscard]] const WriterHistory& get_writers() const override { return writers_; }
+  [[nodiscard]] WriterHistory& get_writers() override { return writers_; }
   [[nodiscard]] std::optional<Error> get_last_error() const override { return volume_error_; }
   [[nodiscard]] bool had_writable_file_at(Time time) const override;
   bool try_freeze_tree() override;
