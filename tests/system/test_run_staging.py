@@ -20,7 +20,7 @@ from harness.guest import requires_guest
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, list_process_tree, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
-from harness.system_calls import LIBC
+from harness.system_calls import KERNEL_VERSION, LIBC
 from harness.waiting import FAILOVER_SECONDS, wait_until
 
 pytestmark = requires_staging
@@ -439,6 +439,9 @@ ctypes.memmove(address, b"data", 4)
 os.kill(os.getpid(), signal.SIGSTOP)
 call_mmap(address, 4096, mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANON | MAP_FIXED, -1, 0)
 """
+requires_synchronous_write_back = pytest.mark.skipif(
+    KERNEL_VERSION < [6, 16], reason="the kernel writes back a copy of the page, and does not wait"
+)
 
 
 def block_lock_holder(holder):
@@ -447,6 +450,7 @@ def block_lock_holder(holder):
 
 
 @pytest.mark.timed
+@requires_synchronous_write_back
 def test_job_serves_its_mounts_while_it_inspects_a_blocked_descendant(cluster, directory, writer):
     script = f"""echo data > $0/file; {sys.executable} -c '{LOCK_HOLDER_SCRIPT}' $0/file $1 &
         echo ready $!; cat"""
@@ -464,6 +468,7 @@ def test_job_serves_its_mounts_while_it_inspects_a_blocked_descendant(cluster, d
 
 
 @pytest.mark.timed
+@requires_synchronous_write_back
 def test_publication_does_not_wait_for_a_blocked_process_of_another_job(cluster, directory, writer):
     cluster.run("mount", "--output", "out", directory, "--size", SIZE_BYTES, "--detach")
     run_command("sh", "-c", "echo data > file", cwd=directory)
