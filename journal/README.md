@@ -199,6 +199,12 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A creation found its own volume during a rotation](bugs/creation-failed-during-rotation.md)
 - [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)
 - [Two deletions of a key did not stop running jobs](bugs/deletion-of-absent-or-skipped-key.md)
+- [Three faults in the salvage of a clone](bugs/salvage-of-layers.md)
+- [Rebuilds stopped at 48 recorded replicas](bugs/full-record-blocked-rebuilds.md)
+- [Former root voters on dead nodes ended the lease](bugs/dead-former-voters-ended-the-lease.md)
+- [The root's remaining losses and wrong answers: attempts and proofs](bugs/open-faults-of-the-root.md)
+- [False states in `status`, and missing audit lines](bugs/false-states-in-status.md)
+- [A repeated rotation revoked no token](bugs/repeated-rotation-revoked-nothing.md)
 - [An import needed its size twice](bugs/import-reserved-size-twice.md)
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
+#include <set>
+
 #include "auth/authorization.h"
 #include "auth/claims_codec.h"
 #include "base/error.h"
@@ -225,6 +228,41 @@ Result<void> run_revoke(CommandContext& context, const RevokeOptions& options) {
   return {};
 }
 
+Result<std::set<std::string>> list_valid_claims(ClusterClient& client) {
+  return client.call_root<std::vector<control::TokenSummary>>(&RootClient::list_tokens)
+      .map([](const std::vector<control::TokenSummary>& tokens) {
+        std::set<std::string> claims;
+        for (const control::TokenSummary& token : tokens) {
+          if (!token.is_revoked()) {
+            claims.insert(token.claims());
+          }
+        }
+        return claims;
+      });
+}
+
+// The root takes a rotation to its present secret for a repetition, however long ago that ended.
+Result<void> check_revocation(ClusterClient& client, const std::set<std::string>& earlier_claims) {
+  if (earlier_claims.empty()) {
+    return {};
+  }
+  const Result<std::set<std::string>> valid_claims = list_valid_claims(client);
+  if (!valid_claims) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "the cluster has the new secret, but its tokens cannot be listed: {}",
+                      valid_claims.error().message);
+  }
+  const auto remaining_count = std::ranges::count_if(
+      *valid_claims, [&](const std::string& claims) { return earlier_claims.contains(claims); });
+  if (remaining_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster had this secret already, so token_count={} later tokens stay "
+                      "valid; rotate to another secret, which `openssl rand -hex 32` generates",
+                      remaining_count);
+  }
+  return {};
+}
+
 Result<void> run_rotate(CommandContext& context, const RotateOptions& options) {
   const Result<Key> new_secret = load_secret_file(options.new_secret_file);
   RAMVOL_RETURN_IF_ERROR(new_secret);
@@ -236,9 +274,13 @@ Result<void> run_rotate(CommandContext& context, const RotateOptions& options) {
   RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::check_feature_level,
                                                  kTenantFeatureLevel,
                                                  std::string("`cluster rotate-secret`")));
+  const Result<std::set<std::string>> earlier_tokens =
+      options.revokes_tokens ? list_valid_claims(*client) : std::set<std::string>();
+  RAMVOL_RETURN_IF_ERROR(earlier_tokens);
   const auto interim_id =
       client->call_root<TokenId>(&RootClient::rotate_secret, *new_secret, options.revokes_tokens);
   RAMVOL_RETURN_IF_ERROR(interim_id);
+  RAMVOL_RETURN_IF_ERROR(check_revocation(*client, *earlier_tokens));
   const bool has_interim = *interim_id != kNoToken;
   print_result(
       context,

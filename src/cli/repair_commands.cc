@@ -1,6 +1,7 @@
 // `ramvol volume verify` and `salvage`.
 #include <algorithm>
 
+#include "api/temporary_volume.h"
 #include "base/error.h"
 #include "block/termination_signals.h"
 #include "cli/cluster_client.h"
@@ -221,29 +222,66 @@ Result<LogIndex> copy_replica(ClusterClient& client, InterruptibleWait& wait,
   return seals && !release ? tl::unexpected(release.error()) : log_index;
 }
 
-// Returns the layers of `source`, with a copy in place of each lost one. Appends the copies to
-// `copy_ids`. They have a ttl, in case this process ends before it deletes them.
+// Its ttl deletes it if this process is killed, and its reader holds that ttl until then.
+struct LayerCopy {
+  VolumeId volume_id{};
+  std::shared_ptr<VolumeIo> reader;
+};
+
+// An unavailable layer becomes lost once its silent nodes are removed, and with it all its clones.
+Result<bool> needs_layer_copy(ClusterClient& client, const VolumeRoute& layer) {
+  if (layer.is_lost) {
+    return true;
+  }
+  return client.call_root<control::VolumeSummary>(&RootClient::get_volume_info, layer.name)
+      .map([](const control::VolumeSummary& volume) {
+        return volume.state() >= control::VOLUME_UNAVAILABLE;
+      });
+}
+
+Result<VolumeId> copy_layer(ClusterClient& client, InterruptibleWait& wait,
+                            const VolumeRoute& layer, std::vector<LayerCopy>& copies,
+                            Json& zeroed_pages) {
+  // The key that a token has got with the clone's route allows only reads through that clone.
+  const Result<VolumeRoute> source = client.find_route(layer.name);
+  RAMVOL_RETURN_IF_ERROR(source);
+  if (source->volume_id != layer.volume_id) {
+    return make_error(ErrorCode::kBusy, "layer {} was deleted meanwhile; repeat the salvage",
+                      layer.name);
+  }
+  const CreateVolumeOptions request{
+      .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),
+      .parameters = {.size_bytes = layer.parameters.size_bytes, .ttl = kTemporaryVolumeTtl}};
+  const auto copy = client.call_root<VolumeRoute>(&RootClient::create_volume, request);
+  RAMVOL_RETURN_IF_ERROR(copy);
+  copies.push_back({copy->volume_id});
+  RAMVOL_RETURN_IF_ERROR(
+      copy_replica(client, wait, *source, *copy, /*is_layer=*/true, zeroed_pages));
+  return client
+      .call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, AttachRequest{.route = *copy})
+      .map([&](const std::shared_ptr<VolumeIo>& reader) {
+        copies.back().reader = reader;
+        return copy->volume_id;
+      });
+}
+
+// Returns the layers of `source`, with a copy in place of each lost or unavailable one.
 Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, InterruptibleWait& wait,
                                              const VolumeRoute& source,
-                                             std::vector<VolumeId>& copy_ids, Json& zeroed_pages) {
+                                             std::vector<LayerCopy>& copies, Json& zeroed_pages) {
   std::vector<VolumeId> layer_ids;
   for (const VolumeRoute& layer : source.layers) {
-    if (!layer.is_lost) {
-      layer_ids.push_back(layer.volume_id);
-      continue;
-    }
     if (layer.parameters.size_bytes == 0) {
-      return make_error(ErrorCode::kLost,
+      return make_error(layer.is_lost ? ErrorCode::kLost : ErrorCode::kNoQuorum,
                         "no replica of layer {} is known, so nothing can be salvaged", layer.name);
     }
-    const CreateVolumeOptions request{
-        .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),
-        .parameters = {.size_bytes = layer.parameters.size_bytes, .ttl = 1h}};
-    const auto copy = client.call_root<VolumeRoute>(&RootClient::create_volume, request);
-    RAMVOL_RETURN_IF_ERROR(copy);
-    copy_ids.push_back(layer_ids.emplace_back(copy->volume_id));
-    RAMVOL_RETURN_IF_ERROR(
-        copy_replica(client, wait, layer, *copy, /*is_layer=*/true, zeroed_pages));
+    const Result<VolumeId> layer_id =
+        needs_layer_copy(client, layer).and_then([&](bool needs_copy) {
+          return needs_copy ? copy_layer(client, wait, layer, copies, zeroed_pages)
+                            : Result<VolumeId>(layer.volume_id);
+        });
+    RAMVOL_RETURN_IF_ERROR(layer_id);
+    layer_ids.push_back(*layer_id);
   }
   return layer_ids;
 }
@@ -251,9 +289,9 @@ Result<std::vector<VolumeId>> salvage_layers(ClusterClient& client, Interruptibl
 Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWait& wait,
                                           const VolumeRoute& source, const std::string& name,
                                           Json& zeroed_pages) {
-  std::vector<VolumeId> copy_ids;
+  std::vector<LayerCopy> copies;
   auto target =
-      salvage_layers(client, wait, source, copy_ids, zeroed_pages)
+      salvage_layers(client, wait, source, copies, zeroed_pages)
           .and_then([&](const auto& layer_ids) {
             return client.call_root<VolumeRoute>(
                 &RootClient::create_volume,
@@ -264,8 +302,8 @@ Result<VolumeRoute> create_salvage_target(ClusterClient& client, InterruptibleWa
                                     .possibly_incomplete = true,
                                     .layer_ids = layer_ids});
           });
-  for (const VolumeId copy_id : copy_ids) {  // They remain as layers of the target.
-    static_cast<void>(client.call_root<void>(&RootClient::delete_volume_by_id, copy_id));
+  for (const LayerCopy& copy : copies) {  // They remain as layers of the target.
+    static_cast<void>(client.call_root<void>(&RootClient::delete_volume_by_id, copy.volume_id));
   }
   return target;
 }

@@ -87,7 +87,7 @@ control::VolumeSummary Summarizer::summarize_volume(const Volume& volume) const 
   summary.set_kind(get_value(volume.parameters.kind));
   summary.set_size_bytes(volume.parameters.size_bytes);
   const Time now = context_.runtime.get_time();
-  const LayeredState worst = assess_with_layers(state_, volume, now);
+  const LayeredState worst = assess_for_report(state_, volume, now);
   summary.set_state(worst.state);
   summary.set_reason(describe_layered_state(state_, volume, worst));
   if (summary.state() == control::VOLUME_DEGRADED && !worst.layer_id) {

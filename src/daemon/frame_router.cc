@@ -169,6 +169,7 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
         {connection_id, request->tag, request->configuration_version,
          (request->flags & ClientRequest::kAsksForParameters) != 0, access == VolumeAccess::kRead,
          request->type == RequestType::kWrite, request->type == RequestType::kGrant,
+         request->type == RequestType::kSeal || request->type == RequestType::kSealByHolder,
          principal.claims.role, principal.claims.token_id},
         *request, trailer, frame.payload);
     return;
@@ -193,7 +194,9 @@ void FrameRouter::record_attach(const Requester& requester, const ReplicaStore& 
   const VolumeId volume_id = store.identity->volume_id;
   audit_log_.record_event(
       {.role = requester.role, .token_id = requester.token_id, .volume_id = volume_id},
-      {.action = requester.is_grant ? "attach_writer" : "attach_reader",
+      {.action = requester.is_seal    ? "seal_volume"
+                 : requester.is_grant ? "attach_writer"
+                                      : "attach_reader",
        .tenant_id = store.tenant_id,
        .volume_id = volume_id});
 }

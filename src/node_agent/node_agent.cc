@@ -167,6 +167,11 @@ void NodeAgent::handle_request(const RequestOrigin& origin, const Principal& pri
     } else {
       response = encode_error(plan.error());
     }
+    audit_log_.record_event(
+        principal.claims,
+        {.action = request.claim().view().epoch() > 1 ? "recover_root" : "init_cluster",
+         .error =
+             response.has_error() ? std::optional(decode_error(response.error())) : std::nullopt});
   } else if (Controller* controller = find_controller()) {
     controller->handle_request(origin, principal, request);
     return;

@@ -8,6 +8,7 @@
 #include <deque>
 #include <memory>
 
+#include "auth/audit_log.h"
 #include "control/encoding.h"
 #include "node_agent/gateway.h"
 #include "node_agent/root_session.h"
@@ -60,6 +61,7 @@ class NodeAgent final : public ConnectionHandler, private Poller {
   RootSession session_;
   Gateway gateway_;
   SessionRelay relay_{runtime_, session_};
+  AuditLog audit_log_{runtime_};
   absl::flat_hash_map<ConnectionId, Principal> principals_;
   std::unique_ptr<Controller> controller_;
   Time next_load_time_{};

@@ -14,7 +14,8 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   }
   const RaftState& raft_state = raft_.get_state();
   const ReplicaStore& store = raft_state.store;
-  if (verdict == Verdict::kOk && (requester.is_grant || requester.asks_for_parameters) &&
+  if (verdict == Verdict::kOk &&
+      (requester.is_grant || requester.is_seal || requester.asks_for_parameters) &&
       context_.attach_observer) {
     context_.attach_observer(requester, store);
   }

@@ -26,9 +26,10 @@ struct Requester {
   bool asks_for_parameters = false;
   bool has_read_only_token = false;
   bool is_write = false;
-  // For the audit log, which must name the caller of an attach also after its connection has
-  // closed.
+  // For the audit log, which must name the caller of an attach or a seal also after its connection
+  // has closed.
   bool is_grant = false;
+  bool is_seal = false;
   Role role = Role::kNone;
   TokenId token_id = kNoToken;
 };

@@ -100,3 +100,5 @@ def test_recover_root_restores_volumes_from_node_reports(start_cluster):
         cluster.wait_until_settled()
         stored_data.add_volume("after-recovery")
     stored_data.assert_intact()
+    logs = "".join(path.read_text() for path in cluster.directory.glob("node-*.log"))
+    assert "audit: action=recover_root result=ok credential=cluster-secret" in logs

@@ -161,3 +161,15 @@ def test_a_rotation_waits_for_a_separated_node(start_cluster):
     wait_until(lambda: cluster.run("status", check=False).returncode == 10, "it had ended", 60)
     operator.wait_until_settled()
     assert operator.read_volume("disk", 4) == b"data"
+
+
+def test_revocation_with_the_secret_of_an_earlier_rotation_fails(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    secret_path, operator = create_secret(cluster)
+    rotate_secret(cluster, secret_path, "--revoke-tokens")
+    rotate_secret(operator, secret_path, "--revoke-tokens")  # No token is left to revoke.
+    operator.issue_token("--tenant", "default")
+
+    rotation = rotate_secret(operator, secret_path, "--revoke-tokens", check=False)
+
+    assert "token_count=1" in assert_error(rotation, "invalid_argument")

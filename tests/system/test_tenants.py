@@ -235,6 +235,7 @@ def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster)
     run_job(trusted, "--cache", "main", "echo trusted > file")
     run_job(trusted, "--volume", "output", "true")
     run_job(trusted, "--volume", "output", "true", ":ro")
+    trusted.run("volume", "seal", "output")
     trusted.run("volume", "delete", "output")
 
     poisoning = run_job(pull_request, "--cache", "main", "echo poisoned > file")
@@ -251,6 +252,7 @@ def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster)
         ("create_volume", "ok", f"token:{trusted_id}", '"output"'),
         ("attach_writer", "ok", f"token:{trusted_id}", None),
         ("attach_reader", "ok", f"token:{trusted_id}", None),
+        ("seal_volume", "ok", f"token:{trusted_id}", None),
         ("delete_volume", "ok", f"token:{trusted_id}", '"output"'),
         ("publish_cache", "permission_denied", f"token:{pull_request_id}", '"main"'),
     }

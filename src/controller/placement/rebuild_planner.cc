@@ -14,9 +14,6 @@ namespace {
 
 using Replicas = std::vector<const PlacedReplica*>;
 
-// Removed replicas on silent nodes accumulate in a record, which has to fit into a page.
-constexpr std::size_t kMaxRecordedReplicaCount = 48;
-
 // The target replicas, by what is to become of them.
 struct Targets {
   Replicas kept;

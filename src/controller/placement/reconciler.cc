@@ -149,6 +149,16 @@ void Reconciler::release_removed_replicas(Volume& volume) {
   if (!expects_report && std::ranges::any_of(volume.replicas, is_released)) {
     state_.update_volume(volume, [&] { std::erase_if(volume.replicas, is_released); });
   }
+  // A full record would block every rebuild. If the node of the oldest removed replica returns, its
+  // report adds that replica again.
+  if (volume.phase == control::PHASE_ACTIVE && volume.replicas.size() >= kMaxRecordedReplicaCount) {
+    const auto oldest = std::ranges::find_if(volume.replicas, [&](const PlacedReplica& replica) {
+      return volume.is_removed(replica) && replica.node->is_dead_or_gone();
+    });
+    if (oldest != volume.replicas.end()) {
+      state_.update_volume(volume, [&] { volume.replicas.erase(oldest); });
+    }
+  }
   for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
     if (volume.is_removed(replica) && node.accepts_commands() &&
@@ -182,13 +192,15 @@ void Reconciler::update_state(Volume& volume) {
     state_.update_volume(volume, [&] { volume.is_stalled = is_stalled; });
   }
   const control::VolumeState state = assess_volume(volume, now);
-  set_counted_state(volume, volume.parameters.layer_count == 0
-                                ? state
-                                : assess_with_layers(state_, volume, now).state);
-  if (std::exchange(volume.own_state, state) != state) {
-    if (state == control::VOLUME_LOST) {
-      volume.lost_time.reset();
-    }
+  const control::VolumeState layered_state =
+      volume.parameters.layer_count == 0 ? state : assess_with_layers(state_, volume, now).state;
+  const std::optional<control::VolumeState> previous_counted_state = volume.counted_state;
+  set_counted_state(volume, assess_for_report(state_, volume, now).state);
+  const bool has_state_changed = std::exchange(volume.own_state, state) != state;
+  if (has_state_changed && state == control::VOLUME_LOST) {
+    volume.lost_time.reset();
+  }
+  if (has_state_changed || volume.counted_state != previous_counted_state) {
     for (const VolumeId clone_id : state_.get_clone_ids(volume.volume_id)) {
       mark_dirty(clone_id);
     }
@@ -198,9 +210,8 @@ void Reconciler::update_state(Volume& volume) {
   }
   // No job can hold the ttl of a clone with a lost layer. A new leader first sees it as
   // unavailable.
-  const bool is_lost =
-      state == control::VOLUME_LOST || volume.counted_state == control::VOLUME_LOST;
-  if (state != control::VOLUME_LOST && volume.counted_state != control::VOLUME_UNAVAILABLE &&
+  const bool is_lost = layered_state == control::VOLUME_LOST;
+  if (state != control::VOLUME_LOST && layered_state != control::VOLUME_UNAVAILABLE &&
       is_lost != volume.lineage.has_lost_layer()) {
     state_.update_volume(volume, [&] { volume.lineage.set_has_lost_layer(is_lost); });
   }

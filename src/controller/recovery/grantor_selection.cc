@@ -12,6 +12,14 @@ GrantorList select_grantors(ClusterState& state,
     std::size_t rank;  // 0 for a root member, and else its position in its failure domain.
     const Node* node;
   };
+  // A replaced voter keeps its replica for as long as its node is dead, but is no member.
+  const Volume& root = state.get_root_volume();
+  const auto is_member = [&](const Node& node) {
+    return node.has_root_replica &&
+           std::ranges::any_of(root.replicas, [&](const PlacedReplica& replica) {
+             return replica.node == &node && !root.is_removed(replica);
+           });
+  };
   std::vector<Candidate> candidates;
   std::map<std::string_view, std::size_t> domain_sizes;
   for (const bool is_root_member : {true, false}) {
@@ -20,7 +28,7 @@ GrantorList select_grantors(ClusterState& state,
       const bool is_usable = is_root_member
                                  ? !node.is_gone()
                                  : node.is_eligible() && (node.is_connected() || is_grantor(node));
-      if (node.has_root_replica == is_root_member && is_usable && !node.record.is_fenced()) {
+      if (is_member(node) == is_root_member && is_usable && !node.record.is_fenced()) {
         const std::size_t position = ++domain_sizes[node.get_domain()];
         candidates.push_back({is_root_member ? 0 : position, &node});
       }

@@ -107,6 +107,8 @@ bool ClusterState::load_next_records() {
   });
   if (has_all_records) {
     // The record of a layer may have followed that of its clone.
+    const auto pinned_ids = std::views::keys(named_clone_counts_);
+    update_named_clone_flags({pinned_ids.begin(), pinned_ids.end()});
     for (const auto& [layer_id, clone_ids] : clone_ids_by_layer_) {
       for (const VolumeId clone_id : clone_ids) {
         if (Volume& clone = volumes_.at(clone_id); clone.get_layer_ids().back() == layer_id) {
@@ -393,9 +395,9 @@ void ClusterState::update_node(Node& node, const std::function<void()>& change) 
   if (Volume* root = find_volume(get_root_volume_id(epoch_))) {
     mark_dirty(*root);  // Its voter count depends on the node count.
   }
-  if (get_required_domain_count() > previous_domain_count) {
+  if (get_required_domain_count() != previous_domain_count) {
     for (auto& [volume_id, volume] : volumes_) {
-      mark_dirty(volume);  // It may be possible to spread it further.
+      mark_dirty(volume);  // That decides whether it must be spread further.
     }
   }
 }
@@ -459,10 +461,12 @@ const Volume& ClusterState::get_root_volume() {
 
 Volume& ClusterState::add_volume(Volume volume) {
   volume.may_hide_majority = may_hide_majority_ && is_from_earlier_epoch(volume.volume_id);
+  volume.has_named_clone = named_clone_counts_.contains(volume.volume_id);
   const auto entry = volumes_.emplace_hint(volumes_.end(), volume.volume_id, std::move(volume));
   RAMVOL_CHECK(volumes_by_id_.emplace(entry->first, &entry->second).second);
   account_volume(entry->second, 1);
   index_volume(entry->second);
+  update_named_clone_flags(entry->second.get_layer_ids());
   store_volume(entry->second);
   mark_dirty(entry->second);
   return entry->second;
@@ -550,6 +554,13 @@ void ClusterState::account_volume(Volume& volume, int sign) {
     } else if (clone_ids.erase(volume.volume_id); clone_ids.empty()) {
       clone_ids_by_layer_.erase(layer_id);
     }
+    if (volume.pins_layers()) {
+      std::size_t& named_clone_count = named_clone_counts_[layer_id];
+      add_if(true, named_clone_count, sign);
+      if (named_clone_count == 0) {
+        named_clone_counts_.erase(layer_id);
+      }
+    }
   }
   const std::uint64_t reservation_bytes =
       volume.is_root() ? 0 : get_reservation_bytes(volume.parameters);
@@ -568,6 +579,17 @@ void ClusterState::account_volume(Volume& volume, int sign) {
   }
 }
 
+void ClusterState::update_named_clone_flags(const std::vector<VolumeId>& layer_ids) {
+  for (const VolumeId layer_id : layer_ids) {
+    if (Volume* layer = find_volume(layer_id);
+        layer != nullptr && layer->has_named_clone != named_clone_counts_.contains(layer_id)) {
+      account_volume(*layer, -1);
+      layer->has_named_clone = !layer->has_named_clone;
+      account_volume(*layer, 1);
+    }
+  }
+}
+
 void ClusterState::update_volume(Volume& volume, const std::function<void()>& change) {
   const VolumeParameters previous_parameters = volume.parameters;
   const std::vector<VolumeId> previous_layer_ids = volume.get_layer_ids();
@@ -577,6 +599,8 @@ void ClusterState::update_volume(Volume& volume, const std::function<void()>& ch
   change();
   account_volume(volume, 1);
   index_volume(volume, previous_nodes);
+  update_named_clone_flags(previous_layer_ids.empty() ? volume.get_layer_ids()
+                                                      : previous_layer_ids);
   for (const VolumeId layer_id : previous_layer_ids) {
     if (Volume* layer = find_volume(layer_id); layer && !clone_ids_by_layer_.contains(layer_id)) {
       mark_dirty(*layer);

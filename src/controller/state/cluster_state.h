@@ -216,6 +216,7 @@ class ClusterState {
   // Updates only the entries that have changed, because each costs several cache misses.
   // `previous_nodes` are those of its replicas before the change.
   void index_volume(Volume& volume, std::span<Node* const> previous_nodes = {});
+  void update_named_clone_flags(const std::vector<VolumeId>& layer_ids);
   void index_version(Volume& volume, int sign);
   void load_node(RecordLocation location, const control::NodeRecord& record);
   void load_volume(RecordLocation location, const control::VolumeRecord& record);
@@ -249,6 +250,7 @@ class ClusterState {
       deleted_request_keys_;                                       // By hash_request_key().
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;           // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;      // Has no empty sets.
+  std::map<VolumeId, std::size_t> named_clone_counts_;             // By layer. Has no zeros.
   std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;    // By Lineage::ended_key.
   std::set<std::pair<QualifiedName, VolumeId>> unfenced_volumes_;  // By Lineage::unfenced_name.
   std::size_t missed_key_end_count_ = 0;

@@ -17,6 +17,11 @@ control::VolumeState assess_layer(ClusterState& state, VolumeId layer_id, Time n
 
 LayeredState assess_with_layers(ClusterState& state, const Volume& volume, Time now);
 
+// The state that users see. Unlike the root's own decisions, it does not take a volume for
+// unavailable while its nodes are still sending their reports, nor one for healthy that one failure
+// domain could lose although the cluster has more.
+[[nodiscard]] LayeredState assess_for_report(ClusterState& state, const Volume& volume, Time now);
+
 // Like describe_volume_state().
 std::string describe_layered_state(ClusterState& state, const Volume& volume,
                                    const LayeredState& layered_state);

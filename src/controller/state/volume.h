@@ -69,6 +69,9 @@ struct PlacedReplica {
   }
 };
 
+// Removed replicas on silent nodes accumulate in a volume's record, which has to fit into a page.
+inline constexpr std::size_t kMaxRecordedReplicaCount = 32;
+
 struct Volume {
   VolumeId volume_id{};
   control::VolumeLabel label;
@@ -97,6 +100,7 @@ struct Volume {
   bool is_nearly_full = false;
   bool is_ttl_suspended = false;   // On its replicas, during the retention after a layer's loss.
   bool may_hide_majority = false;  // It is from an earlier epoch, and see ClusterState.
+  bool has_named_clone = false;    // It is a layer of a volume that pins_layers().
   bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
   std::uint64_t indexed_version_bytes = 0;  // See ClusterState::get_versions_by_size().
@@ -121,9 +125,15 @@ struct Volume {
   [[nodiscard]] QualifiedName qualify_name(std::string name) const {
     return {get_tenant_id(), std::move(name)};
   }
-  // It lives only as long as a key or a clone refers to it, so evictions may free it.
-  [[nodiscard]] bool is_cache_data() const {
+  // It lives only as long as a key or a clone refers to it.
+  [[nodiscard]] bool needs_reference() const {
     return lineage.is_published() || parameters.is_deleted != 0;
+  }
+  // Evictions may free it, at the latest once the running jobs have ended.
+  [[nodiscard]] bool is_cache_data() const { return needs_reference() && !has_named_clone; }
+  // It keeps its layers until a user deletes it, unlike a job's clone or a cache's version.
+  [[nodiscard]] bool pins_layers() const {
+    return !needs_reference() && !parameters.is_private() && lineage.watched_keys().empty();
   }
   // Unlike is_sealed, this needs no report to the current root leader.
   [[nodiscard]] bool has_known_seal() const {

@@ -122,6 +122,18 @@ TEST_F(RootLease, IsNeededAlsoWhenTheAnswerLeaves) {
   EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kUnknownOutcome);
 }
 
+TEST(RootLeaseOfASmallCluster, OutlastsVotersThatDieOneAfterAnother) {
+  RootScenario scenario({.node_count = 3});
+
+  for (int round = 0; round < 4; ++round) {
+    scenario.cluster.get_nodes().back().stop_daemon();
+    scenario.cluster.add_node();
+    scenario.cluster.advance_time(25s);
+  }
+
+  EXPECT_OK(scenario.create_volume("volume"));
+}
+
 // The old root replaces its grantors one by one, so the separated nodes are no majority of those.
 TEST_F(RootLease, AllowsNoRecoveryAfterAPartitionThatHasGrownGradually) {
   for (std::size_t end_index = 10; end_index >= 5; --end_index) {

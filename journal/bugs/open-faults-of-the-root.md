@@ -1,0 +1,38 @@
+# The root's remaining losses and wrong answers: attempts and proofs
+
+These come from the project's own lists. Each row says what was tried, or why no fix exists.
+
+## The loss of a voter and the new replica during a swap
+
+The group is in the joint configuration of A, B, C and A, B, D. A and D are lost, so B and C remain, and the new half has no majority.
+
+B and C do hold every acknowledged write between them, since each needed two of A, B and C. But that is provable only if the group never left the joint configuration. Suppose that A had committed the joint entry, and then the final one together with D. A and D could then acknowledge writes alone.
+B and C have exactly the same logs in both histories, so no rule can resume the volume in the first without losing acknowledged writes in the second. An overlap of single changes has the same pair of histories. `volume salvage` copies the most advanced survivor, and marks the copy `possibly_incomplete`, which is true.
+
+## The ttl of a lost volume deletes its last replica
+
+Attempt: a minimum retention of an hour for lost volumes that are not a job's private ones. RETENTION_RESULT
+
+The name and the quota then stay taken, so every retry of a job with that volume fails with `lost` for that hour, unless an operator acts. A ttl says that the data may be deleted that long after its last use, and it already restarts at the loss. The attempt was undone. A salvage or `volume update --ttl 0s` keeps the volume.
+
+## Two roots after `recover-root`
+
+| Case | Result |
+|---|---|
+| A wrong `--force` | No fix exists. The old root and its grantors see what they would see if the other nodes had died |
+| New anchors replace every fenced grantor, and reach the old root | No node on that side has any memory of the recovery. The old root sees exactly what it sees after a reboot of those nodes. Only an operator's confirmation after each such reboot could tell the two apart, and names would be refused until then |
+| A pause that the old leader's clock did not count | Only a round to the grantors for each answer, lookups included, would close it. That is up to 31 messages for each batch of answers, on the node that limits the rate of jobs. Not built |
+| A second recovery after the replacement of fenced root voters | Attempt: count replaced voters against a recovery. SECOND_RESULT |
+
+The tests are the three cases of `test_only_one_root_serves_names`.
+
+## A revoked token on a node that the root cannot reach
+
+A node that hears nothing cannot tell a revocation from silence. It can only refuse all tokens after a timeout, and then the loss of the root would end every running job of a tenant, although volumes promise to work without the root.
+Forwarding between replicas would help only where some other path exists, and a node with such a path already reaches the root through a proxy. So `token revoke` gives `unknown_outcome` and names the node.
+
+The interim token of a rotation is the documented purpose of leaving out `--revoke-tokens`.
+
+## A late retry by a client of 0.3.0
+
+Such a client sends no sequence, so the root could only refuse each of its retries whose volume it does not find, also after a plain redirect. A client of 0.4.0 has the [fix](retry-outlives-its-record.md).
