@@ -11,7 +11,7 @@ B and C have exactly the same logs in both histories, so no rule can resume the 
 
 ## The ttl of a lost volume deletes its last replica
 
-Attempt: a minimum retention of an hour for lost volumes that are not a job's private ones. RETENTION_RESULT
+Attempt: a minimum retention of an hour for lost volumes that are not a job's private ones. That keeps the replica, and failed four scenarios of the promise that a ttl also ends a lost volume, such as `RootTest.TheTtlOfALostVolumeEndsAndFreesItsName`.
 
 The name and the quota then stay taken, so every retry of a job with that volume fails with `lost` for that hour, unless an operator acts. A ttl says that the data may be deleted that long after its last use, and it already restarts at the loss. The attempt was undone. A salvage or `volume update --ttl 0s` keeps the volume.
 
@@ -22,7 +22,7 @@ The name and the quota then stay taken, so every retry of a job with that volume
 | A wrong `--force` | No fix exists. The old root and its grantors see what they would see if the other nodes had died |
 | New anchors replace every fenced grantor, and reach the old root | No node on that side has any memory of the recovery. The old root sees exactly what it sees after a reboot of those nodes. Only an operator's confirmation after each such reboot could tell the two apart, and names would be refused until then |
 | A pause that the old leader's clock did not count | Only a round to the grantors for each answer, lookups included, would close it. That is up to 31 messages for each batch of answers, on the node that limits the rate of jobs. Not built |
-| A second recovery after the replacement of fenced root voters | Attempt: count replaced voters against a recovery. SECOND_RESULT |
+| A second recovery after the replacement of fenced root voters | Attempt: count replaced voters against a recovery. The known case then passed, but nine other scenarios could no longer recover without `--force`, such as five new voters beside seven answering and two silent nodes. Operators would use `--force`, which checks nothing. Undone |
 
 The tests are the three cases of `test_only_one_root_serves_names`.
 
