@@ -48,6 +48,8 @@ void OrphanQueue::remove_unnamed_file(InodeId inode_id) {
 void OrphanQueue::record_use_change(InodeId inode_id) {
   if (unnamed_ids_.contains(inode_id)) {
     unchecked_unnamed_ids_.insert(inode_id);
+  } else if (const auto entry = used_grace_end_times_.extract(inode_id)) {
+    recent_orphans_.emplace(entry.mapped(), inode_id);
   }
 }
 
@@ -98,13 +100,18 @@ std::optional<InodeId> OrphanQueue::take_oldest_orphan(InodeId excluded_id) {
     return inode_id;
   }
   // The search ends at the first unchecked orphan, since those after it are younger.
-  const auto recent = std::ranges::find_if(recent_orphans_, [&](const AgeKey& key) {
-    return readers_.get_use(key.second) == ReaderUse::kUnchecked ||
-           (is_deletable(key.second) && !is_in_use(key.second));
-  });
-  if (recent != recent_orphans_.end() && is_deletable(recent->second)) {
-    inode_id = recent->second;
-    recent_orphans_.erase(recent);
+  for (auto key = recent_orphans_.begin();
+       key != recent_orphans_.end() && readers_.get_use(key->second) != ReaderUse::kUnchecked;) {
+    if (is_in_use(key->second)) {
+      used_grace_end_times_.emplace(key->second, key->first);
+      key = recent_orphans_.erase(key);
+    } else if (is_deletable(key->second)) {
+      inode_id = key->second;
+      recent_orphans_.erase(key);
+      break;
+    } else {
+      ++key;
+    }
   }
   return inode_id;
 }
@@ -137,6 +144,9 @@ std::vector<InodeId> OrphanQueue::take_closed_orphans(bool keeps_recent_orphans)
     inode_ids.push_back(key.second);
   }
   old_orphans_by_size_.clear();
+  for (const auto& [inode_id, end_time] : std::exchange(used_grace_end_times_, {})) {
+    recent_orphans_.emplace(end_time, inode_id);
+  }
   const Time max_end_time = keeps_recent_orphans ? options_.get_time() : kNever;
   absl::erase_if(recent_orphans_, [&](const AgeKey& key) {
     if (key.first > max_end_time || options_.get_inode_use(key.second) == InodeUse::kOpen) {

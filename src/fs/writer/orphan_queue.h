@@ -64,6 +64,8 @@ class OrphanQueue {
   const FileSystemOptions& options_;
   OrphanReaders& readers_;
   absl::btree_set<AgeKey> recent_orphans_;
+  // Those that a search has found in use. They return to recent_orphans_ once their use changes.
+  absl::btree_map<InodeId, Time> used_grace_end_times_;
   std::vector<AgeKey> private_orphans_;
   absl::btree_set<InodeId> unnamed_ids_;
   absl::btree_set<InodeId> unchecked_unnamed_ids_;          // The others are in use.

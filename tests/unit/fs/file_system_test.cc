@@ -63,6 +63,17 @@ TEST(OpenOrphans, AreNotVisitedByTheChangesOfOtherFiles) {
   visit_count = 0;
   ASSERT_TRUE(writer.write(inode_id, 0, "line"));
   EXPECT_EQ(visit_count, 0);
+
+  // On a full volume, each change searches for an orphan to delete.
+  const std::string page(kPageSize, 'f');
+  std::uint64_t offset = 0;
+  while (writer.write(inode_id, offset, page)) {
+    offset += kPageSize;
+  }
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(writer.write(inode_id, 0, "line"));
+  }
+  EXPECT_LE(visit_count, 200);
 }
 
 TEST_F(FileSystemTest, ReadsSealedMetadataWithoutRoundTrip) {
