@@ -31,3 +31,11 @@ The first two are also harmless for a store or a direct read, so the mount need 
 - Before Linux 7.3, a file that [no probe can map](writer-probe-fails.md) is repaired once it is no longer mapped.
 
 Tests: `test_write_that_is_killed_in_the_queue_leaves_no_bytes` and `tests/system/test_file_killed_calls.py`.
+
+## A read passed the repair after 200 ms
+
+Found by a review of the mount's timeouts. `read` and `lseek` send the same query, and `lseek` holds the lock that the repair needs. So the query waited only 200 ms for that lock.
+Behind a write whose buffer faulted slowly, a `read` on Linux 7.3.11 then returned the killed bytes, which the repair later removed. Linux 6.1 and 7.3.0 read that page again by themselves.
+
+A query whose sender /proc shows in a read call now waits for 12 s. The short timeout remains for a caller that the mount may not trace, and for the other files that a `close` repairs.
+The test is `test_read_after_a_killed_write_waits_for_a_slow_holder_of_the_lock`, with `--kernel latest`.

@@ -15,7 +15,7 @@ Each verdict here is from reading `fs/fuse` of Linux 6.1.197, 6.12.124 and the d
 | Issue | Fix | Why not |
 |---|---|---|
 | `syncfs` skips mapped stores in the two modes that defer nothing | `fuseblk` in every mode | It helps only a file that is still open. Every mount would get that type's own faults: any process's `sync` waits for a paused mount, breaks write leases, and can lose a direct read |
-| `syncfs` sends no request before Linux 6.18 | Mount as `fuseblk`, and keep one page of the loop device dirty. `sync_filesystem` ends with `sync_blockdev`, which waits for the backing file, and a second FUSE connection could hold that write | This is the most promising lead, for root only. The last close of the device waits for the same write, even after SIGKILL, so a wrong order of an exit's closes leaves a process that never ends. It needs days of tests in guests |
+| `syncfs` sends no request before Linux 6.18 | Mount as `fuseblk`, and keep one page of the loop device dirty. `sync_filesystem` ends with `sync_blockdev`, which waits for the backing file, and a second FUSE connection could hold that write | This is the most promising lead, for root only. The last close of the device waits for the same write, even after SIGKILL, so a wrong order of an exit's closes leaves a process that never ends |
 | A writer that is killed with its watchdog never exits | Notify through a cloned `/dev/fuse`, so that the exit of the serving thread ends its requests | The clone keeps the connection, so a read that is still queued keeps its page locked |
 | | Move the watchdog to the root cgroup | It needs root on the host, and the end of a container's PID namespace kills it anyway |
 | An unaligned write beyond the last page is two changes | Store one byte of that page first | That raises the kernel's size. If the write then fails, the next append leaves a gap |

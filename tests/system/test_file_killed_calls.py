@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import time
 
 import pytest
 
@@ -15,7 +16,7 @@ from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.mappings import (
-    kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
+    PAGE_FAULT_WAIT, kill_write, map_without_descriptor, pause_direct_read, wait_until_blocked_in,
 )
 from harness.processes import pause_processes
 from harness.system_calls import KERNEL_VERSION, LIBC, check_result, close_on_exit
@@ -258,3 +259,27 @@ def test_killed_write_that_ends_in_an_uncached_page_leaves_one_view(cluster, wri
                 os.fsync(file.fileno())
     [view] = {(mount.path / "file").read_bytes() for mount in (writer, reader)}
     assert view in [(b"K" * count).ljust(SIZE + 200, b"A") for count in (0, SIZE, SIZE + 100)]
+
+
+def test_read_after_a_killed_write_waits_for_a_slow_holder_of_the_lock(cluster, writer, reader):
+    """That holder is a write to another page, whose buffer is a mapping of a paused mount."""
+
+    def read_first_bytes():
+        result[:] = os.pread(file.fileno(), len(result), 0)
+
+    (writer.path / "buffer").write_bytes(b"w")
+    result = mmap.mmap(-1, 4)
+    with (
+        open(writer.path / "file", "w+b", buffering=0) as file,
+        open(reader.path / "buffer", "rb") as buffer_file,
+        mmap.mmap(buffer_file.fileno(), 0, access=mmap.ACCESS_COPY) as buffer,
+    ):
+        file.write(b"o" * SIZE)
+        with kill_write(cluster, writer, file, b"KKKK", 0):
+            with pause_processes(reader.get_processes()):
+                pids = [fork_call(lambda: os.pwrite(file.fileno(), buffer, SIZE - 1))]
+                wait_until_blocked_in(pids[0], PAGE_FAULT_WAIT)
+                pids.append(fork_call(read_first_bytes))
+                time.sleep(0.6)
+            assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+    assert result[:] == (reader.path / "file").read_bytes()[:4]

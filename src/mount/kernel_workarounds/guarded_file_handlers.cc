@@ -34,7 +34,7 @@ void guard_status_query(const FuseRequest& request, InodeId inode_id, bool has_f
   };
   // A read() names its file, and so does an lseek(), which holds the inode's lock.
   has_file_info || mount.killed_writes->needs_new_attributes(inode_id)
-      ? mount.killed_writes->repair_file_unless_locked(inode_id, schedule_reply)
+      ? mount.killed_writes->repair_queried_file(inode_id, request.get_thread_id(), schedule_reply)
       : schedule_reply();
 }
 

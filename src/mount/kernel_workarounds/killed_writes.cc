@@ -1,5 +1,7 @@
 #include "mount/kernel_workarounds/killed_writes.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <utility>
@@ -10,6 +12,16 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kInodeLockTimeout = 200ms;
+// A read() holds no lock, and this outlasts a failover. It ends a deadlock only if /proc has shown
+// another call than the one that waits, as it can for io_uring.
+constexpr Duration kReadLockTimeout = 12s;
+
+bool is_in_read_call(pid_t thread_id) {
+  bool is_running = false;
+  const long number = read_system_call(thread_id, &is_running).value_or(SystemCall()).number;
+  return is_running || number == SYS_read || number == SYS_pread64 || number == SYS_readv ||
+         number == SYS_preadv || number == SYS_preadv2;
+}
 
 }  // namespace
 
@@ -37,6 +49,13 @@ void KilledWrites::repair_file(InodeId inode_id, Handler handler) {
 void KilledWrites::repair_file_unless_locked(InodeId inode_id, Handler handler) {
   add_lock_waiter(inode_id, {std::move(handler), mount_.session->get_withdrawal_count(),
                              loop_.get_time() + kInodeLockTimeout});
+}
+
+void KilledWrites::repair_queried_file(InodeId inode_id, pid_t thread_id, Handler handler) {
+  const Duration timeout =
+      needs_repair(inode_id) && is_in_read_call(thread_id) ? kReadLockTimeout : kInodeLockTimeout;
+  add_lock_waiter(inode_id, {std::move(handler), mount_.session->get_withdrawal_count(),
+                             loop_.get_time() + timeout});
 }
 
 // The handler of the probe's FUSE_SETATTR calls repair_locked_file().

@@ -38,6 +38,8 @@ class KilledWrites {
   void repair_file(InodeId inode_id, Handler handler);
   void repair_file_unless_locked(InodeId inode_id, Handler handler);
   void repair_locked_file(InodeId inode_id, Handler handler);
+  // Like the second, for a FUSE_GETATTR of `thread_id`. A read() waits for any holder of the lock.
+  void repair_queried_file(InodeId inode_id, pid_t thread_id, Handler handler);
   // For FUSE_FLUSH, which releases locks that can protect any file. Also repairs all the others.
   void repair_all_files(InodeId inode_id, Handler handler);
   // After FUSE_RELEASE of a writable file, which can outlive the descriptors of the killed process.
