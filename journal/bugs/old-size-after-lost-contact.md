@@ -13,4 +13,4 @@ The first test does not force its order, and failed in 1 of 3 runs without the f
 
 After a kill the watchdog now drops pages by notifications, so it no longer needs to open the file: `test_mapping_of_an_unreadable_file_ends_with_its_mount`.
 
-**Cost.** A fault in the first 200 ms of an expiry waits for the raise. The calls on a killed mount wait while its watchdog is paused.
+**Cost.** A fault in the first 200 ms of an expiry waits for the raise. The calls on a killed mount wait while its watchdog is frozen.

@@ -160,7 +160,7 @@ The first of these reviews looked for rules and paths that passing runs did not 
 - By 32 processes that browsed a reader during renames, appends and truncations: one `sendfile` in 145,000 calls of all kinds returned zeros that
   were never written. With a truncation after the `open` and concurrent `stat` calls, 145 of 300 did. The [fix](reader-kernel-state.md) fails that page read, and none of
   600 did afterwards. Its cost: a mapping that touches the new last page right after a truncation gets `SIGBUS`, in 56 of 60
-  trials against 0 of 60 before. That is documented, and not fixed.
+  trials against 0 of 60 before. [A later design](reader-page-cache.md#truncation) removed that cost: `test_new_last_page_is_readable_right_after_a_truncation`.
 - By pausing a leader while **both** followers' daemons were killed every 0.2 or 0.4 s: no election, and `unknown_outcome`
   after 8 s. At 0.8 s, or with one such follower, the failover took at most 2.5 s. A daemon campaigns only after it has run for 0.5 to 1 s. Not fixed.
 - By ASan and UBSan: a shift by -1 and a use after free, both in the simulator. At `4f1a0c0` all 43 `ctest` programs and 294 system tests then passed under them.

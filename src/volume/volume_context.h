@@ -43,6 +43,7 @@ struct VolumeContext {
   std::uint64_t log_pool_pages = 0;
   std::uint64_t log_pages = 0;
   std::size_t waiting_bytes = 0;  // Of the requests that wait on the heap.
+  std::size_t reader_bytes = 0;   // Of the tables of sessions and read leases.
   absl::flat_hash_map<ConnectionId, std::size_t> waiting_write_bytes;  // Has no zero values.
   WriteAdmissionSet write_admission{raft.runtime, raft.flow, raft.tuning.flow.admission_window};
   std::uint64_t copy_request_count = 0;
@@ -89,6 +90,15 @@ struct VolumeContext {
   // gets at most half of the limit, and the clients of one volume cannot keep out those of another.
   [[nodiscard]] bool can_hold_request(std::size_t queue_bytes, std::size_t request_bytes) const {
     return waiting_bytes + queue_bytes + request_bytes <= raft.tuning.max_waiting_bytes;
+  }
+
+  // The same for a table of readers. Those have a limit of their own, so that a backlog of requests
+  // ends no session.
+  [[nodiscard]] bool can_hold_reader(std::size_t table_bytes, std::size_t poll_bytes) const {
+    return reader_bytes + table_bytes + poll_bytes <= raft.tuning.max_waiting_bytes;
+  }
+  void set_reader_bytes(std::size_t& table_bytes, std::size_t new_bytes) {
+    reader_bytes += new_bytes - std::exchange(table_bytes, new_bytes);
   }
 
   void add_waiting_bytes(std::size_t& queue_bytes, std::size_t request_bytes) {

@@ -271,8 +271,16 @@ TEST_F(CheckerTest, AcceptsSendfileOfAReaderWithoutQuorumOnlyDuringItsLease) {
   for (const Timestamp time : {6, 7}) {
     add_read(time, time + 1, {{0, 3}});
     clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
+    clients_["reader"].back().uses_kept_file = true;
     EXPECT_EQ(get_violated_rules().empty(), time == 6);
   }
+}
+
+TEST_F(CheckerTest, RejectsSendfileAfterAnOpenWithoutQuorum) {
+  add_event(EventKind::kNoQuorum, 5, 20);
+  add_read(6, 7, {{0, 3}});
+  clients_["reader"].back().method = static_cast<std::uint8_t>(AccessMethod::kSendfile);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("success_without_quorum"));
 }
 
 TEST_F(CheckerTest, RejectsSendfileOfAReaderThatIsOlderThanAnEarlierRead) {

@@ -8,6 +8,7 @@ import json
 import mmap
 import os
 import resource
+import signal
 import struct
 import subprocess
 import sys
@@ -16,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.files import assert_errno, read_mapping, requires_root
+from harness.files import MIB, assert_errno, read_mapping, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.mappings import PAGE_FAULT_WAIT, wait_until_blocked_in
@@ -275,6 +276,60 @@ def test_watchdog_raises_the_size_beside_a_waiting_fault(writer, reader):
             kernel_size = read_kernel_size(file)
         assert wait_for_exit_code(pid) == 0
         assert kernel_size >= 3 * PAGE_BYTES
+
+
+@pytest.mark.timed
+def test_reader_that_is_stopped_with_its_watchdog_gives_no_old_answer(writer, reader):
+    def check_end():
+        assert send_file(file, offset=3) == b"new"
+
+    (writer.path / "file").write_bytes(b"old")
+    with open(reader.path / "file", "rb") as file, map_file(file) as mapping:
+        assert read_mapping(mapping) == b"old"
+        with pause_processes(reader.get_processes()):
+            overwrite_file(writer.path / "file", b"OLDnew")
+            pids = [start_blocked_call(check_end), start_load(mapping, 0, b"O")]
+        assert [wait_for_exit_code(pid) for pid in pids] == [0, 0]
+
+
+def test_killed_fstat_keeps_no_unlinked_file(cluster):
+    """The kernel forgets the inode before the volume answers the request."""
+
+    def get_status():
+        descriptor = os.open(reader.path / "old", os.O_RDONLY)
+        os.kill(os.getpid(), signal.SIGSTOP)
+        os.fstat(descriptor)
+
+    cluster.create_volume("files", size="16MiB")
+    with (
+        mount_volume(cluster, "files") as writer,
+        mount_volume(cluster, "files", "--read-only") as reader,
+    ):
+        (writer.path / "old").write_bytes(bytes(10 * MIB))
+        pid = fork_call(get_status)
+        os.waitpid(pid, os.WUNTRACED)
+        (writer.path / "old").rename(writer.path / "rotated")
+        assert not (reader.path / "old").exists()
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            os.kill(pid, signal.SIGCONT)
+            wait_until_blocked_in(pid, REQUEST_WAIT)
+            time.sleep(0.1)  # The mount reads the request.
+            os.kill(pid, signal.SIGKILL)
+            wait_for_exit_code(pid)
+            time.sleep(0.5)  # It releases the file.
+        os.statvfs(reader.path)
+        (writer.path / "rotated").unlink()
+        (writer.path / "new").write_bytes(bytes(10 * MIB))
+
+
+def test_new_last_page_is_readable_right_after_a_truncation(writer, reader):
+    with open(writer.path / "file", "wb", buffering=0) as output:
+        output.write(b"x" * 32 * PAGE_BYTES)
+        with open(reader.path / "file", "rb") as file, map_file(file) as mapping:
+            for size in range(31 * PAGE_BYTES + 1, 0, -PAGE_BYTES):
+                output.truncate(size)
+                with memoryview(mapping)[size - 1:size + 1] as last_bytes:
+                    assert read_mapping(last_bytes) == b"x\0"
 
 
 def test_killed_reader_reports_no_old_end_of_file(writer, reader):

@@ -413,7 +413,11 @@ bool KernelView::is_current(const FileTree& tree, const Inode& inode) {
 
 bool KernelView::accept_status(const FileTree& tree, const Inode& inode) {
   const FileStatus status = inode.get_status();
-  // Only the root can be new here, since it needs no lookup.
+  // The root needs no lookup. The kernel can forget any other inode once its caller has been
+  // killed, and then ignores the reply.
+  if (inode.get_id() != kRootInodeId && !has_inode(inode.get_id())) {
+    return true;
+  }
   Record& record = records_.try_emplace(inode.get_id(), Record{status}).first->second;
   if (!is_current(tree, inode)) {
     return false;

@@ -9,6 +9,7 @@
 
 #include <climits>
 #include <csignal>
+#include <ctime>
 #include <map>
 
 #include "base/error.h"
@@ -32,6 +33,8 @@ constexpr Duration kWatchdogDelay = 150ms;
 constexpr Duration kWatchdogRaiseDelay = 275ms;
 // If the mount was killed with its cgroup or its descendants, so is the watchdog within this time.
 constexpr Duration kGroupKillDuration = 100ms;
+// A stopped watchdog continues by itself after at most this, which is less than a new lease lasts.
+constexpr Duration kMaxWatchdogStopDuration = 1s;
 constexpr int kWatchdogPollIntervalMs = 100;
 // While no file is open. A new expiry is at least 100 ms ahead.
 constexpr int kIdleWatchdogPollIntervalMs = 250;
@@ -142,11 +145,36 @@ void expire_abandoned_files(const SharedFileTable& table, const DeviceClone& dev
   }
 }
 
+// Makes the kernel send SIGCONT to this process, so that a SIGSTOP of the mount's whole process
+// tree does not keep the watchdog from acting. The child of a fork has no timers.
+class ResumeTimer {
+ public:
+  void set_resume_time(Time time) {
+    if (!timer_) {
+      sigevent event{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
+      if (timer_create(CLOCK_BOOTTIME, &event, &timer_.emplace()) != 0) {
+        _exit(1);  // The mount then caches no pages.
+      }
+    }
+    const auto to_timespec = [](Duration duration) {
+      return timespec{duration / 1s, duration % 1s / 1ns};
+    };
+    const itimerspec setting{.it_interval = to_timespec(kMaxWatchdogStopDuration),
+                             .it_value = to_timespec(time.time_since_epoch())};
+    timer_settime(*timer_, TIMER_ABSTIME, &setting, nullptr);
+  }
+
+ private:
+  std::optional<timer_t> timer_;
+};
+
 // Survives the signals to the mount's process group, and keeps none of its files open.
 void isolate_watchdog(int socket) {
   sigset_t signals;
   sigfillset(&signals);
+  sigdelset(&signals, SIGCONT);  // A timer repeats only once its signal has been handled.
   sigprocmask(SIG_SETMASK, &signals, nullptr);
+  std::signal(SIGCONT, [](int /*signal_number*/) {});
   std::signal(SIGCHLD, SIG_IGN);
   prctl(PR_SET_NAME, "ramvol-watchdog");
   setsid();
@@ -165,6 +193,12 @@ class WatchdogProcess {
   [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state, SharedFileTable& table) {
     Time handled_expiry_time = kNever;
     for (bool is_running = true; is_running && next_file_index_ != nullptr;) {
+      const Time now = read_boot_clock();
+      resume_timer_.set_resume_time(
+          std::max(std::min(state.size_expiry_time.load(),
+                            now + kMaxWatchdogStopDuration - kWatchdogDelay),
+                   now) +
+          kWatchdogDelay);
       is_running = poll_sockets(get_poll_timeout_ms(state.size_expiry_time));
       if (!is_running) {
         successor_.reset();  // It then drops its pages concurrently.
@@ -268,6 +302,7 @@ class WatchdogProcess {
   std::optional<DeviceClone> device_;  // Only the first process has this and the next.
   FileDescriptor lifetime_socket_;
   bool has_mount_ended_ = false;
+  ResumeTimer resume_timer_;
   WatchedFiles files_;
   FileDescriptor successor_;  // Its process holds the files beyond RLIMIT_NOFILE.
   std::atomic<std::size_t>* next_file_index_ = map_shared_value<std::atomic<std::size_t>>();

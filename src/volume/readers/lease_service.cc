@@ -44,12 +44,12 @@ bool LeaseService::check_leadership() {
 // The record of a lease can be committed although this leader has not applied it.
 void LeaseService::load_records() {
   const ReplicaStore& store = raft_.get_state().store;
-  absl::btree_map<std::uint64_t, SessionRecord> records;
-  const auto apply_record = [&](const SessionRecord& record) {
+  LeaseTable::LoggedRecords records;
+  const auto apply_record = [&](const SessionRecord& record, LogIndex index = 0) {
     if (record.has_flag(SessionRecord::kHasEnded)) {
       records.erase(record.reader_id);
     } else if (record.has_flag(SessionRecord::kIsReadLease)) {
-      records[record.reader_id] = record;
+      records[record.reader_id] = {record, index};
     }
   };
   std::ranges::for_each(store.sessions.get_records(), apply_record);
@@ -57,7 +57,7 @@ void LeaseService::load_records() {
        index <= store.log.get_last_index(); ++index) {
     if (const LogEntry& entry = store.log.get_entry(index);
         entry.header.kind == EntryKind::kReaderSession) {
-      apply_record(load_record<SessionRecord>(entry.body));
+      apply_record(load_record<SessionRecord>(entry.body), index);
     }
   }
   if (!records.empty()) {
@@ -81,8 +81,7 @@ void LeaseService::abort_requests(Verdict verdict) {
 }
 
 void LeaseService::update_charged_bytes() {
-  context_.remove_waiting_bytes(charged_bytes_, charged_bytes_);
-  context_.add_waiting_bytes(charged_bytes_, table_ ? table_->get_heap_bytes() : 0);
+  context_.set_reader_bytes(charged_bytes_, table_ ? table_->get_heap_bytes() : 0);
 }
 
 void LeaseService::handle_poll(const Requester& requester, Bytes trailer) {
@@ -102,13 +101,13 @@ void LeaseService::handle_poll(const Requester& requester, Bytes trailer) {
     return responder_.send_response(requester, Verdict::kRetired);
   }
   if (state.get_log_feature_level() < kReadLeaseFeatureLevel || state.store.is_copying() ||
-      !context_.can_hold_request(charged_bytes_, sizeof(LeaseHolder) + trailer.size())) {
+      !context_.can_hold_reader(charged_bytes_, sizeof(LeaseHolder) + trailer.size())) {
     return responder_.send_response(requester, Verdict::kRetry);
   }
   const Duration now = context_.raft.get_running_time();
   if (!table_) {
     table_ = std::make_unique<LeaseTable>(state.store.log, context_.counters,
-                                          absl::btree_map<std::uint64_t, SessionRecord>(), now);
+                                          LeaseTable::LoggedRecords(), now);
   }
   LeaseHolder* holder = table_->find_or_add_holder(poll->holder_id, requester);
   if (holder == nullptr) {

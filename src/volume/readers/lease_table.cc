@@ -37,9 +37,10 @@ bool LeaseHolder::is_logged(LogIndex applied_index) const {
 
 // The previous leader may have renewed a lease just before this one started.
 LeaseTable::LeaseTable(const LogStore& log, DataPlaneCounters& counters,
-                       const absl::btree_map<std::uint64_t, SessionRecord>& records, Duration now)
+                       const LoggedRecords& records, Duration now)
     : log_(log), counters_(counters) {
-  for (const auto& [holder_id, record] : records) {
+  for (const auto& [holder_id, logged] : records) {
+    const SessionRecord& record = logged.record;
     const Duration renewal_time = now - record.silence_duration;
     holders_[holder_id] = {
         .leased_streams = record.leased_streams,
@@ -48,6 +49,7 @@ LeaseTable::LeaseTable(const LogStore& log, DataPlaneCounters& counters,
         .inherited_streams = record.leased_streams,
         .silence_duration = record.silence_duration,
         .appended_record = record,
+        .entry_index = logged.entry_index,
         .has_lease = true,
         .has_read_only_token = record.has_flag(SessionRecord::kHasReadOnlyToken)};
   }

@@ -60,7 +60,7 @@ struct LeaseHolder {
 
   Duration silence_duration{};  // For its next record.
   SessionRecord appended_record{.flags = SessionRecord::kHasEnded};
-  LogIndex entry_index = 0;  // Of that record, or 0 before this leadership.
+  LogIndex entry_index = 0;  // Of that record, or 0 if it was applied before this leadership.
   bool has_lease = false;
   bool covers_volume = false;
   bool has_read_only_token = false;
@@ -77,9 +77,15 @@ class LeaseTable {
   // by a twentieth of the time that passes.
   static constexpr Duration kMaxDelaySum = 3s;
 
+  struct LoggedRecord {
+    SessionRecord record;
+    LogIndex entry_index = 0;  // 0 if it is applied.
+  };
+  using LoggedRecords = absl::btree_map<std::uint64_t, LoggedRecord>;
+
   // `records` has the last record of each lease in the log, committed or not.
-  LeaseTable(const LogStore& log, DataPlaneCounters& counters,
-             const absl::btree_map<std::uint64_t, SessionRecord>& records, Duration now);
+  LeaseTable(const LogStore& log, DataPlaneCounters& counters, const LoggedRecords& records,
+             Duration now);
 
   [[nodiscard]] Holders& get_holders() { return holders_; }
   // Returns null if a holder would exceed the limits.

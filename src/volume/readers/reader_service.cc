@@ -55,14 +55,12 @@ void ReaderService::abort_requests(Verdict verdict) {
 }
 
 void ReaderService::update_charged_bytes() {
-  context_.remove_waiting_bytes(charged_bytes_, charged_bytes_);
-  if (leadership_) {
-    context_.add_waiting_bytes(charged_bytes_,
-                               leadership_->table.get_heap_bytes() +
-                                   (leadership_->polls.size() + leadership_->reader_queries.size() +
-                                    leadership_->hold_queries.size()) *
-                                       sizeof(PendingPoll));
-  }
+  context_.set_reader_bytes(charged_bytes_, leadership_ ? leadership_->table.get_heap_bytes() +
+                                                              (leadership_->polls.size() +
+                                                               leadership_->reader_queries.size() +
+                                                               leadership_->hold_queries.size()) *
+                                                                  sizeof(PendingPoll)
+                                                        : 0);
 }
 
 void ReaderService::handle_request(const Requester& requester, const ClientRequest& request,
@@ -105,7 +103,7 @@ void ReaderService::handle_poll(const Requester& requester, Bytes trailer) {
     responder_.send_response(requester, Verdict::kRetired);
   } else if (poll->table_id != leadership_->table_id) {
     send_poll_result(requester, SessionPollResult::State::kLive);
-  } else if (!context_.can_hold_request(charged_bytes_, sizeof(PendingPoll) + trailer.size())) {
+  } else if (!context_.can_hold_reader(charged_bytes_, sizeof(PendingPoll) + trailer.size())) {
     responder_.send_response(requester, Verdict::kRetry);
   } else if (leadership_->table.record_poll(
                  {requester.connection_id, requester.has_read_only_token}, *poll, *registrations,

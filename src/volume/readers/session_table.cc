@@ -86,11 +86,21 @@ bool SessionTable::record_poll(const Sender& sender, const SessionPoll& poll,
                          Session{.sender = sender, .applied_position = {last_write_index}})
                 .first;
   }
-  if (entry == sessions_.end() || entry->second.phase != Phase::kLive ||
-      poll.sequence <= entry->second.sequence) {
+  if (entry == sessions_.end() || entry->second.phase != Phase::kLive) {
     return true;
   }
   Session& session = entry->second;
+  // The reader counts its lease from the answer to an overtaken poll too.
+  if (poll.has_flag(SessionPoll::kRenewsLease)) {
+    session.lease_expiry_time = now + kReaderLeaseDuration;
+    session.has_lease = true;
+    session.poll_time = now;
+    session.silence_duration = {};
+    changed_ids_.insert(poll.reader_id);
+  }
+  if (poll.sequence <= session.sequence) {
+    return true;
+  }
   if (poll.has_flag(SessionPoll::kEndsSession)) {
     end_session(poll.reader_id, session, /*has_timed_out=*/false);
     return true;
@@ -101,9 +111,6 @@ bool SessionTable::record_poll(const Sender& sender, const SessionPoll& poll,
   session.poll_time = now;
   session.silence_duration = {};
   session.expiry_time = now + kReaderSessionTimeout;
-  if (poll.has_flag(SessionPoll::kRenewsLease)) {
-    session.lease_expiry_time = now + kReaderLeaseDuration;
-  }
   session.has_lease = now < session.lease_expiry_time;
   changed_ids_.insert(poll.reader_id);
   for (const InodeRegistration& registration : registrations) {

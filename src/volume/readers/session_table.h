@@ -41,8 +41,8 @@ class SessionTable {
   // `records` are those of the log up to `start_index`, which includes the leader's first entry.
   SessionTable(std::span<const SessionRecord> records, LogIndex start_index, Duration now);
 
-  // Returns false if `poll` would start a session beyond the limits. Ignores a poll that a later
-  // one has overtaken, and one of a session that has ended.
+  // Returns false if `poll` would start a session beyond the limits. A poll that a later one has
+  // overtaken only renews the lease. One of a session that has ended is ignored.
   bool record_poll(const Sender& sender, const SessionPoll& poll,
                    std::span<const InodeRegistration> registrations, LogIndex last_write_index,
                    Duration now);

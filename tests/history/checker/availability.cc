@@ -177,7 +177,20 @@ void check_completion_order(const ClientHistory& client, Report& report) {
   }
 }
 
-constexpr Timestamp kReaderLeaseTime = kSecond * 7 / 4;
+constexpr Timestamp kHolderLeaseTime = kSecond * 13 / 10;
+// Until then no change is acknowledged, and the mount drops the kernel's pages and raises its
+// sizes.
+constexpr Timestamp kKernelLeaseTime = kSecond * 7 / 4;
+
+// Returns for how long a reader may answer `record` without a majority.
+Timestamp get_reader_lease_time(const ClientHistory& client, const Record& record) {
+  const auto method = static_cast<AccessMethod>(record.method);
+  if (record.uses_kept_file && (method == AccessMethod::kSendfile ||
+                                (method == AccessMethod::kMapping && client.has_read_lease()))) {
+    return kKernelLeaseTime;
+  }
+  return client.has_read_lease() ? kHolderLeaseTime : 0;
+}
 
 void check_quorum_loss(const ClientHistory& client, const Event& event, Report& report) {
   auto record =
@@ -188,12 +201,9 @@ void check_quorum_loss(const ClientHistory& client, const Event& event, Report& 
     const bool may_be_cached = client.is_writer() && client.has_read_lease() &&
                                (record->kind == OperationKind::kRead || record->is_deferred) &&
                                record->invoke_time < event.start_time + kFailoverTime;
-    // Until its lease ends, a leased reader answers any read, and a reader's kernel a sendfile.
     const bool is_under_lease =
         !client.is_writer() &&
-        (client.has_read_lease() ||
-         static_cast<AccessMethod>(record->method) == AccessMethod::kSendfile) &&
-        record->invoke_time < event.start_time + kReaderLeaseTime;
+        record->invoke_time < event.start_time + get_reader_lease_time(client, *record);
     if (record->has_succeeded() && record->completion_time < event.end_time && !may_be_cached &&
         !is_under_lease) {
       report.add_violation("success_without_quorum", format_record(client, *record));

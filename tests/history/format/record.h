@@ -49,10 +49,12 @@ struct Record {
   bool shows_own_writes : 1 = false;
   // Such a read that can also see part of a concurrent write, as kCorruptTag.
   bool may_be_torn : 1 = false;
-  // The AccessMethod, for the shared pages of a mount. No rule depends on it.
+  // The AccessMethod, for the shared pages of a mount.
   std::uint8_t method : 2 = 0;
   // A failure that a full volume permits: a write met ENOSPC, or a reader used a replaced inode.
   bool is_space_error : 1 = false;
+  // A read of a shared page through a descriptor or a mapping from an earlier operation.
+  bool uses_kept_file : 1 = false;
 
   [[nodiscard]] bool has_succeeded() const { return completion_time != 0 && error == kNoError; }
   [[nodiscard]] bool has_failed() const { return completion_time != 0 && error != kNoError; }

@@ -90,7 +90,7 @@ class MountTarget : public Target {
       record.method = static_cast<std::uint8_t>(method);
     }
     const auto run_read = [this, &record, method] {
-      run_operation(record, [&] { record.tags[0] = read_slot(record.slots[0], method); });
+      run_operation(record, [&] { record.tags[0] = read_slot(record, method); });
     };
     if (is_selected_(random_)) {
       concurrent_reads_.push_back(std::async(std::launch::async, run_read));
@@ -183,11 +183,12 @@ class MountTarget : public Target {
     return Change{};
   }
 
-  Timestamp read_slot(std::size_t slot, AccessMethod method) {
+  Timestamp read_slot(Record& record, AccessMethod method) {
+    const std::size_t slot = record.slots[0];
     const std::string path = get_path(slot);
     switch (get_slot_kind(slot)) {
       case SlotKind::kSharedPage:
-        return shared_pages_.read_slot(slot, method);
+        return shared_pages_.read_slot(record, method);
       case SlotKind::kOverwrittenFile: {  // Loads from a mapping would not be one atomic read.
         if (method == AccessMethod::kSendfile) {
           return read_path(slot, method).value_or(kZeroTag);

@@ -24,10 +24,12 @@ Change SharedPages::write_slot(std::size_t slot, Timestamp tag) {
   });
 }
 
-Timestamp SharedPages::read_slot(std::size_t slot, AccessMethod method) {
+Timestamp SharedPages::read_slot(Record& record, AccessMethod method) {
+  const std::size_t slot = record.slots[0];
   const bool may_use_kept_file = method != AccessMethod::kMapping || options_.keeps_mapping;
   std::uint64_t word = kZeroTag;
   if (is_file_kept_ && may_use_kept_file && ++read_count_ % 2 == 0) {
+    record.uses_kept_file = true;
     if (method == AccessMethod::kMapping) {
       mapping_.value().load_words(get_offset(slot), {&word, 1});
     } else {

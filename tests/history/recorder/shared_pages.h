@@ -24,7 +24,7 @@ class SharedPages {
   Change write_slot(std::size_t slot, Timestamp tag);
 
   // A reader alternates between a new descriptor and one that it opened earlier. Thread-safe.
-  [[nodiscard]] Timestamp read_slot(std::size_t slot, AccessMethod method);
+  [[nodiscard]] Timestamp read_slot(Record& record, AccessMethod method);
 
  private:
   [[nodiscard]] off_t get_offset(std::size_t slot) const;

@@ -262,6 +262,39 @@ TEST_F(FileLeases, RegisterAFileThatWasOpenedUnderThemBeforeItsNextChange) {
       << "the kernel has a size from before an acknowledged change";
 }
 
+// A successor may lack the record, and would then commit a write to the file without the holder.
+TEST(PageLeases, CoverNoFileWhoseRecordIsUncommittedAfterARestart) {
+  GroupScenario scenario({.node_count = 3});
+  SimulatedMount output(scenario.writer);
+  const InodeId first_id = output.create_file("first", 0).value().inode_id;
+  const InodeId second_id = output.create_file("second", 0).value().inode_id;
+  SimulatedMount reader(scenario.cluster.attach_reader(scenario.volume_id).value());
+  const auto lease_file = [&](InodeId inode_id) {
+    return reader
+        .run_call<bool>([&](const auto& callback) {
+          reader.file_system->get_lease().add_file(inode_id);
+          callback(reader.file_system->get_lease().is_file_leased(inode_id));
+        })
+        .value();
+  };
+  lease_file(first_id);
+  scenario.cluster.advance_time(kLeaseRoundTripTime);
+  ASSERT_TRUE(lease_file(first_id));
+  scenario.filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame).has_value();
+  });
+  lease_file(second_id);
+  scenario.cluster.advance_time(kLeaseRoundTripTime);
+
+  scenario.node_a.crash_daemon();
+
+  for (int count = 0; count < 50; ++count) {
+    scenario.cluster.advance_time(kLeaseRoundTripTime);
+    ASSERT_FALSE(lease_file(second_id));
+  }
+  scenario.clear_frame_filter();
+}
+
 TEST_F(FileLeases, DelayOneWriteByTwoSecondsAtMostForAKernelThatDropsNothing) {
   reader.kernel->is_stuck = true;
   const SimulatedTime start_time = cluster.get_time();

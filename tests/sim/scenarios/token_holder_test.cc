@@ -1,6 +1,7 @@
 // A token holder that does not follow the protocol cannot affect other attachments or volumes.
 #include "sim/cluster/raw_connection.h"
 #include "sim/scenarios/group_scenario.h"
+#include "sim/scenarios/simulated_mount.h"
 
 namespace ramvol::sim {
 namespace {
@@ -100,6 +101,35 @@ TEST_F(TokenHolder, CannotFillTheNodeWithWritesThatWaitForAQuorum) {
 
   EXPECT_TRUE(read_other_volume());
   clear_frame_filter();
+}
+
+// Each volume's backlog takes half of what the earlier ones have left.
+TEST(Backlog, OfOtherVolumesEndsNoReaderSession) {
+  GroupScenario scenario({.tuning = {.max_uncommitted_pages = 1, .max_waiting_bytes = 64 * kKiB}});
+  SimulatedMount output(scenario.writer);
+  ASSERT_TRUE(output.create_file("file", 0));
+  SimulatedMount reader(scenario.cluster.attach_reader(scenario.volume_id).value());
+  std::vector<Attachment> writers;
+  while (writers.size() < 12) {
+    writers.push_back(
+        scenario.cluster.attach_writer(scenario.cluster.create_volume().value()).value());
+  }
+  scenario.cluster.advance_time(100ms);
+  scenario.filter_frames(FrameAction::kDrop, [&](const Host&, const Host&, const Frame& frame) {
+    return parse_entry_header(frame) && parse_raft_message(frame)->volume_id != scenario.volume_id;
+  });
+  for (const Attachment& writer : writers) {
+    for (int write_count = 0; write_count < 256; ++write_count) {
+      std::ignore = writer.start_write(0, "x");
+    }
+    scenario.cluster.advance_time(20ms);
+  }
+  const SimulatedTime start_time = scenario.cluster.get_time();
+
+  reader.open_file("file");
+
+  EXPECT_LT(scenario.cluster.get_time() - start_time, 100ms);
+  scenario.clear_frame_filter();
 }
 
 class ConnectionShare : public TokenHolder {

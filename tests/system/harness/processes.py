@@ -74,12 +74,18 @@ def kill_processes(processes: Sequence[psutil.Process]) -> None:
 
 @contextlib.contextmanager
 def pause_processes(processes: Sequence[psutil.Process], may_exit: bool = False) -> Iterator[None]:
-    """Keep `processes` stopped by SIGSTOP for the duration of the block."""
+    """Keep `processes` stopped by SIGSTOP for the duration of the block.
+
+    The watchdog of a reader continues by itself."""
+
+    def is_stopped(process: psutil.Process) -> bool:
+        return process.status() in statuses or process.name() == "ramvol-watchdog"
+
     statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE if may_exit else None)
     send_signal(processes, signal.SIGSTOP)
     try:
         wait_until(
-            lambda: all(process.status() in statuses for process in processes),
+            lambda: all(map(is_stopped, processes)),
             f"{processes} stopped",
             interval=0.002,
         )

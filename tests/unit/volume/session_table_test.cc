@@ -57,6 +57,17 @@ TEST_F(SessionTableTest, AnswersOnlyOnceTheRecordIsApplied) {
   EXPECT_EQ(table_.find_state(1), std::nullopt);
 }
 
+TEST_F(SessionTableTest, GrantsTheLeaseOfAnOvertakenPoll) {
+  send_poll({.reader_id = 1, .sequence = 1}, {{kOpenId, InodeRegistration::kIsOpen}});
+  table_.record_poll({ConnectionId{1}}, {.reader_id = 1, .sequence = 3}, {}, kStartIndex, 1s);
+  send_poll({.reader_id = 1, .sequence = 2}, {}, 1s);
+
+  advance_time(1s + kReaderPageTimeout);
+
+  EXPECT_EQ(table_.find_state(1), SessionPollResult::State::kLive);
+  EXPECT_TRUE(must_wait(kOpenId));
+}
+
 // A leader that has been replaced can time out a session that its successor renews.
 TEST_F(SessionTableTest, KeepsASessionUntilItsEndIsApplied) {
   send_poll({.reader_id = 1});
