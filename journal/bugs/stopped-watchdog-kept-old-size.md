@@ -6,6 +6,8 @@
 
 **Test.** `test_reader_that_is_stopped_with_its_watchdog_gives_no_old_answer`.
 
+It failed in 1 of 20 runs at a load of over 120 on 32 CPUs. The watchdog had lost the mount's priority in its fork, and checked only every 100 ms, with 175 ms to spare. It now raises its priority, and checks every 10 ms from the drop on.
+
 **Cost.** SIGSTOP no longer keeps the watchdog stopped.
 
 ## Open

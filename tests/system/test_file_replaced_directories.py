@@ -11,7 +11,8 @@ import pytest
 
 from harness.call_generator import RENAME_EXCHANGE
 from harness.files import assert_errno
-from harness.known_issues import mark_known_issue
+from harness.forked_calls import repeat_in_processes
+from harness.guest import scale_count
 from harness.processes import pause_processes
 from harness.system_calls import AT_FDCWD, LIBC, close_on_exit
 from harness.waiting import wait_until
@@ -123,18 +124,42 @@ def test_replaced_and_removed_directory_keeps_its_status(writer, reader):
                 os.stat("child", dir_fd=directory)
 
 
-@mark_known_issue("a path gives ENOENT if its directory is replaced and emptied during the call")
-def test_walk_in_a_replaced_and_emptied_directory_succeeds(writer, reader):
-    replace_during_walk(writer, reader, os.stat, "current", "file",
-                        remove=lambda path: (path / "file").unlink())
+@parametrize_path_call
+@pytest.mark.parametrize("directory_name", ["current", "current/child"])
+def test_walk_in_a_replaced_and_emptied_directory_succeeds(writer, reader, call, directory_name):
+    def empty_directory(path):
+        (path / "file").unlink()
+        shutil.rmtree(path / "child")
+
+    for _ in range(2):
+        replace_during_walk(writer, reader, call, directory_name, "file", remove=empty_directory)
+        shutil.rmtree(writer.path / "staging")
 
 
-@mark_known_issue("a path gives ENOENT if its link is replaced and its target removed in the call")
-def test_walk_through_a_replaced_link_succeeds(writer, reader):
+def test_missing_name_gives_enoent_while_two_trees_are_exchanged(writer, reader):
+    """Each exchange and change would justify a retry, but the kernel repeats an open only once."""
+
+    def exchange_trees():
+        paths = bytes(writer.path / "other"), bytes(writer.path / "current")
+        assert LIBC.renameat2(AT_FDCWD, paths[0], AT_FDCWD, paths[1], RENAME_EXCHANGE) == 0
+        os.utime(writer.path / "other")
+
+    create_tree(writer.path / "other")
+    with repeat_in_processes(exchange_trees, 1):
+        for _ in range(scale_count(500)):
+            with assert_errno(errno.ENOENT):
+                open_path(reader.path / "current/././missing")
+
+
+@parametrize_path_call
+def test_walk_through_a_replaced_link_succeeds(writer, reader, call):
+    def remove_old_tree(link):
+        link.unlink()
+        shutil.rmtree(old_tree)
+
     old_tree = (writer.path / "current").rename(writer.path / "old")
     (writer.path / "current").symlink_to("old")
-    replace_during_walk(writer, reader, os.stat, "current", "file",
-                        remove=lambda _: shutil.rmtree(old_tree))
+    replace_during_walk(writer, reader, call, "current", "file", remove=remove_old_tree)
 
 
 def test_walk_succeeds_after_an_undone_rename(writer, reader):

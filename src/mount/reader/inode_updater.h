@@ -15,6 +15,7 @@
 #include "mount/reader/kernel_view.h"
 #include "mount/reader/open_predictor.h"
 #include "mount/reader/page_reader.h"
+#include "mount/reader/walk_tracker.h"
 
 namespace ramvol {
 
@@ -60,6 +61,7 @@ class InodeUpdater {
   [[nodiscard]] ChangeApplier& get_change_applier() { return applier_; }
   [[nodiscard]] DirectReader& get_direct_reader() { return direct_reader_; }
   [[nodiscard]] FileExpiry& get_expiry() { return expiry_; }
+  [[nodiscard]] WalkTracker& get_walk_tracker() { return walk_tracker_; }
   [[nodiscard]] KernelView& get_view() { return view_; }
   [[nodiscard]] PageReader& get_page_reader() { return page_reader_; }
 
@@ -105,6 +107,7 @@ class InodeUpdater {
   PageWatchdog& watchdog_;
   ReaderSession& reader_session_;
   KernelView view_;
+  WalkTracker walk_tracker_{view_};
   CallDeadlines deadlines_{file_system_.get_channel(), reader_session_};
   std::unique_ptr<PageInvalidator> invalidator_;
   FileExpiry expiry_;

@@ -240,6 +240,24 @@ InodeId KernelView::find_replaced_tree(const FileTree& tree, InodeId inode_id) c
   return top_id;
 }
 
+bool KernelView::is_path_replaced(const FileTree& tree, const Inode& directory) const {
+  for (const Inode* inode = &directory; !inode->parent_ids.empty();
+       inode = &tree.get_inode(inode->parent_ids.front())) {
+    const auto is_replaced = [&](const EntryId& id) {
+      if (!id.is_in_tree(tree)) {
+        return false;
+      }
+      const Inode& parent = tree.get_inode(id.parent_id);
+      return !has_entry(parent, parent.directory->names_by_cookie.at(id.cookie), inode->get_id());
+    };
+    if (const auto record = records_.find(inode->get_id());
+        record != records_.end() && std::ranges::any_of(record->second.entry_ids, is_replaced)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool KernelView::request_walk_retry(const FileTree& tree, InodeId inode_id, pid_t thread_id) {
   const InodeId top_id = find_replaced_tree(tree, inode_id);
   if (top_id != 0 && walk_retries_[top_id].insert(thread_id).second) {

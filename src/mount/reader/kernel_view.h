@@ -78,6 +78,9 @@ class KernelView {
   // Returns nothing unless the kernel has the inode as a directory, and `tree` has removed it.
   [[nodiscard]] std::optional<FileStatus> find_removed_directory(const FileTree& tree,
                                                                  InodeId inode_id) const;
+  // Returns whether another inode has taken a name by which the kernel has known the directory, or
+  // one above it.
+  [[nodiscard]] bool is_path_replaced(const FileTree& tree, const Inode& directory) const;
   // Returns whether a path walk of `thread_id` may have reached a removed directory through a name
   // that a rename has replaced. The retry gets that name's new inode, so it returns to the old tree
   // only from a descriptor or a working directory. After record_walk() the result is false there.

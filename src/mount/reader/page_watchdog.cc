@@ -14,9 +14,11 @@
 
 #include "base/error.h"
 #include "base/socket_pair.h"
+#include "base/thread_priority.h"
 #include "mount/reader/device_clone.h"
 #include "net/boot_clock.h"
 #include "os/message_channel.h"
+#include "wire/reader_session.h"
 
 namespace ramvol {
 
@@ -92,6 +94,7 @@ void drop_watched_pages(const WatchedFiles& files, SharedFileTable& table,
     // At the process limit, this process is the only worker.
     if (const pid_t worker_id = std::exchange(previous_index, index) == index ? fork() : 1;
         worker_id <= 0) {
+      raise_thread_priority();
       device.reset();
       for (std::size_t own_index = 0; (own_index = next_index++) < entries.size();) {
         const WatchedFile& file = entries[own_index]->second;
@@ -191,6 +194,7 @@ void isolate_watchdog(int socket) {
 class WatchdogProcess {
  public:
   [[noreturn]] void watch_mount(const PageWatchdog::SharedState& state, SharedFileTable& table) {
+    raise_thread_priority();  // Busy callers must not delay it beyond the lease.
     Time handled_expiry_time = kNever;
     for (bool is_running = true; is_running && next_file_index_ != nullptr;) {
       const Time now = read_boot_clock();
@@ -243,9 +247,13 @@ class WatchdogProcess {
     if (size_expiry_time == kNever) {
       return files_.empty() ? kIdleWatchdogPollIntervalMs : kWatchdogPollIntervalMs;
     }
-    const auto delay_ms = (size_expiry_time + kWatchdogRaiseDelay - read_boot_clock()) / 1ms + 1;
-    return delay_ms > 0 && delay_ms < kWatchdogPollIntervalMs ? static_cast<int>(delay_ms)
-                                                              : kWatchdogPollIntervalMs;
+    // From the drop to the end of the lease, each worker's end can permit another raise.
+    const Duration age = read_boot_clock() - size_expiry_time;
+    if (age >= kReaderLeaseDuration - kReaderPageTimeout) {
+      return kWatchdogPollIntervalMs;
+    }
+    return static_cast<int>(std::clamp<std::int64_t>(
+        (kWatchdogDelay - age) / 1ms + 1, kWorkerProgressTimeoutMs, kWatchdogPollIntervalMs));
   }
 
   // These return false if the process must end.
@@ -291,6 +299,7 @@ class WatchdogProcess {
       if (child_id == 0) {
         dup2(sockets->second.get(), STDIN_FILENO);
         *this = WatchdogProcess();
+        raise_thread_priority();
         return true;
       }
       successor_ = std::move(sockets->first);

@@ -24,13 +24,30 @@ InodeUpdater& get_updater(const FuseRequest& request) { return *get_reader(reque
 
 KernelView& get_view(const FuseRequest& request) { return get_updater(request).get_view(); }
 
+WalkTracker& get_walks(const FuseRequest& request) {
+  return get_updater(request).get_walk_tracker();
+}
+
+// `name` is that of a lookup.
+void reply_path_error(const FuseRequest& request, int error, std::string_view name = {}) {
+  if (error == ESTALE) {
+    get_walks(request).record_retry(request.get_thread_id(),
+                                    request.get_file_system().get_known_log_index(), name);
+  }
+  request.reply_error(error);
+}
+
 // After ESTALE the kernel repeats the path walk, and so reaches the successor of a replaced
-// directory.
-void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error) {
+// directory or link.
+void reply_walk_error(const FuseRequest& request, InodeId inode_id, int error,
+                      std::string_view name = {}) {
+  const FileTree& tree = request.get_file_system().get_tree();
+  const pid_t thread_id = request.get_thread_id();
   const bool needs_retry =
-      error == ENOENT && get_view(request).request_walk_retry(request.get_file_system().get_tree(),
-                                                              inode_id, request.get_thread_id());
-  request.reply_error(needs_retry ? ESTALE : error);
+      error == ENOENT &&
+      (get_view(request).request_walk_retry(tree, inode_id, thread_id) ||
+       (!name.empty() && get_walks(request).request_retry(thread_id, tree, inode_id)));
+  reply_path_error(request, needs_retry ? ESTALE : error, name);
 }
 
 // The PageInvalidator drops the pages of a changed file. The kernel's own drop would wait for each
@@ -49,8 +66,10 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     request.reply_error(EACCES);
     return;
   }
+  const EntryName entry{parent_id, name};
   const auto reply = [=](const FileResult<FileStatus>& status) {
     if (status) {
+      get_walks(request).record_lookup(request.get_thread_id(), entry.name, status->mode);
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
     } else {
       // A directory that has been reclaimed has no entries. A probe looks up only to drop a name,
@@ -60,10 +79,10 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                    : status.error() == ESTALE &&
                          request.get_file_system().get_tree().find_inode(parent_id) == nullptr;
       const int error = is_missing ? ENOENT : status.error();
-      is_path_walk ? reply_walk_error(request, parent_id, error) : request.reply_error(error);
+      is_path_walk ? reply_walk_error(request, parent_id, error, entry.name)
+                   : request.reply_error(error);
     }
   };
-  const EntryName entry{parent_id, name};
   // No FUSE_GETATTR precedes the decoding of a file handle. Under a lease, that of an open() may
   // have passed a directory in which only files change.
   if (!is_handle_lookup(name) &&
@@ -89,7 +108,21 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*fi
     status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
   };
   get_view(request).record_walk(request.get_thread_id());
+  get_walks(request).record_status_request(request.get_thread_id());
   get_updater(request).synchronize_inode(request.get_thread_id(), inode_id, reply);
+}
+
+void handle_link_read(fuse_req_t handle, fuse_ino_t inode_id) {
+  const FuseRequest request(handle);
+  get_walks(request).record_link(request.get_thread_id(), inode_id);
+  request.get_file_system().read_link(request.get_caller(), inode_id,
+                                      [=](const FileResult<std::string>& target) {
+                                        if (target) {
+                                          fuse_reply_readlink(handle, target->c_str());
+                                        } else {
+                                          reply_path_error(request, target.error());
+                                        }
+                                      });
 }
 
 // io_uring polls a file before it compares the offset of a read with the size.
@@ -121,14 +154,14 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
   }
   // After ESTALE the kernel looks the path up again.
   if (request.get_file_system().get_tree().find_deleted_status(inode_id) != nullptr) {
-    request.reply_error(ESTALE);
+    reply_path_error(request, ESTALE);
     return;
   }
   get_updater(request).open_file(inode_id, [=](int error) {
     if (error == 0) {
       fuse_reply_open(handle, &reply);
     } else {
-      request.reply_error(error);
+      reply_path_error(request, error);
     }
   });
 }
@@ -163,6 +196,7 @@ void add_reader_handlers(fuse_lowlevel_ops& operations) {
   operations.lookup = handle_lookup;
   operations.forget = handle_forget;
   operations.getattr = handle_getattr;
+  operations.readlink = handle_link_read;
   operations.poll = handle_poll;
   operations.open = handle_open;
   operations.release = handle_release;
