@@ -66,6 +66,7 @@ void RaftNode::start_dormancy() {
   } else {
     dormant_peers_.push_back(follower_->get_leader().incarnation);
     election_deadline_ = leader_live_deadline_ = suspended_time;
+    state_.suspend_group_time();
   }
   for (const Incarnation node : dormant_peers_) {
     context.node_heartbeats.add_node(node, context.get_running_time());

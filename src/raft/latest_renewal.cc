@@ -58,14 +58,15 @@ RenewalMessage describe_renewal(const ReplicaStore& store, Time now) {
 
 // Two leaders can give one renewal different expiry times, and the later one may be the confirmed
 // one. So the expiry time of an attachment only increases, whatever the order of the versions.
-void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now) {
+void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now,
+                   Duration reportable_age) {
   const WriterTerm writer_term = renewal.version.writer_term;
   if (writer_term == WriterTerm{} || writer_term < store.renewal->version.writer_term) {
     return;
   }
   StoredRenewal merged = find_previous_renewal(store, writer_term);
   if (merged.version.writer_term != writer_term) {  // This replica has not applied the grant.
-    merged = {renewal.version, renewal.expiry_time, now};
+    merged = {renewal.version, renewal.expiry_time, now - reportable_age};
   }
   merged.expiry_time = std::max(merged.expiry_time, renewal.expiry_time);
   if (renewal.version > merged.version) {
@@ -78,6 +79,8 @@ void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now)
     merged.send_time = bound_renewal_time(
         merged.send_time, client_interval,
         Time(estimate.time_since_epoch() - store.hard_state->time_offset), arrival_time);
+    // The previous bound can be seconds late, for example if a restarted copy source reported it.
+    merged.send_time = std::min(merged.send_time, now - reportable_age);
     merged.version = renewal.version;
   }
   if (merged != *store.renewal) {

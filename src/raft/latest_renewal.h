@@ -28,7 +28,9 @@ bool is_renewed_at(const ReplicaStore& store, WriterTerm writer_term, GroupTime 
 // Returns the stored renewal, for another replica's store_renewal().
 RenewalMessage describe_renewal(const ReplicaStore& store, Time now);
 
-// Merges `renewal`, which has arrived at `now`, into the stored one, and commits.
-void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now);
+// Merges `renewal`, which has arrived at `now`, into the stored one, and commits. Unlike
+// renewal.age, `reportable_age` includes no jump of the sender's clock.
+void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now,
+                   Duration reportable_age = {});
 
 }  // namespace ramvol

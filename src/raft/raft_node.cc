@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "raft/latest_renewal.h"
+#include "raft/renewal_rounds.h"
 
 namespace ramvol {
 namespace {
@@ -131,6 +132,7 @@ void RaftNode::follow_leader(const Member& leader, const RaftMessage& message) {
   if (!follower_) {
     follower_.emplace(state_, leader);
   }
+  state_.resume_group_time(message.group_time);
   if (message.has_flag(RaftMessage::kRefutesTimeGap)) {
     state_.clear_time_gap(message.group_time);
   }
@@ -159,6 +161,7 @@ void RaftNode::start_campaign(Candidacy candidacy, std::uint16_t flags) {
   if (candidacy == Candidacy::kVote) {
     state_.store_election_state(get_next(state_.get_term()), state_.get_own_id(), kNoReplica);
     follower_.reset();
+    state_.resume_group_time(state_.get_group_time());
     ++state_.context.election_count;
   }
   candidacy_ = candidacy;
@@ -219,14 +222,12 @@ void RaftNode::handle_pre_vote_request(const Member& sender, const RaftMessage& 
 }
 
 void RaftNode::send_stored_renewal(RaftMessageType type, const Member& receiver) const {
-  RaftMessage response = state_.create_message(type, receiver);
-  response.set_body(describe_renewal(state_.store, state_.context.runtime.get_time()));
-  state_.send_message(receiver, response);
+  send_renewal(state_, receiver, state_.create_message(type, receiver));
 }
 
-void RaftNode::store_received_renewal(const RaftMessage& message) {
-  store_renewal(state_.store, message.get_body<RenewalMessage>(),
-                state_.context.runtime.get_time());
+void RaftNode::store_received_renewal(const RaftMessage& message, Bytes trailer) {
+  store_renewal(state_.store, message.get_body<RenewalMessage>(), state_.context.runtime.get_time(),
+                consume_record<Duration>(trailer).value_or(Duration::zero()));
 }
 
 void RaftNode::handle_vote_request(const Member& sender, const RaftMessage& message) {
@@ -322,10 +323,10 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   } else if (type == RaftMessageType::kVoteRequest) {
     handle_vote_request(sender, message);
   } else if (type == RaftMessageType::kVoteResponse && candidacy_ == Candidacy::kVote) {
-    store_received_renewal(message);
+    store_received_renewal(message, trailer);
     count_vote(sender.replica_id);
   } else if (type == RaftMessageType::kRenewal && !leader_) {
-    store_received_renewal(message);
+    store_received_renewal(message, trailer);
     if (!message.has_flag(RaftMessage::kIsIdle)) {
       send_stored_renewal(RaftMessageType::kRenewalResponse, sender);
     }

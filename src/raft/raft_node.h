@@ -80,7 +80,7 @@ class RaftNode {
   void count_vote(ReplicaId voter_id);
   void handle_pre_vote_request(const Member& sender, const RaftMessage& message);
   void send_stored_renewal(RaftMessageType type, const Member& receiver) const;
-  void store_received_renewal(const RaftMessage& message);
+  void store_received_renewal(const RaftMessage& message, Bytes trailer);
   void handle_vote_request(const Member& sender, const RaftMessage& message);
   void handle_current_message(const Member& sender, const RaftMessage& message, Bytes trailer,
                               Bytes payload);

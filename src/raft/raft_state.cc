@@ -20,7 +20,7 @@ RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
     ttl_correction_.gap_time = std::min(ttl_correction_.gap_time, get_group_time());
   }
   // Without a gap the volume would be retired by now. A daemon of an older release stores none.
-  if (store.identity->parameters.ttl > Duration::zero() && !has_ttl_left()) {
+  if (!has_ttl_left()) {
     ttl_correction_.gap_time = get_group_time();
   }
 }
@@ -116,6 +116,18 @@ void RaftState::advance_group_time(GroupTime group_time) {
   }
 }
 
+void RaftState::resume_group_time(GroupTime leader_time) {
+  const std::optional<GroupTime> suspension_time = std::exchange(suspension_time_, std::nullopt);
+  if (!suspension_time) {
+    return;
+  }
+  if (const Duration lead = get_group_time() - std::max(leader_time, *suspension_time);
+      lead > Duration::zero()) {
+    store.hard_state.update([&](HardState& state) { state.time_offset -= lead; });
+    store.commit();
+  }
+}
+
 GroupTime RaftState::get_ttl_start_time() const {
   return std::max(get_attachment_expiry_time(store), store.get_volume_state().reader_expiry_time);
 }
@@ -165,8 +177,8 @@ void RaftState::clear_time_gap(GroupTime time) {
 bool RaftState::has_ttl_left() const {
   const Duration ttl = store.identity->parameters.ttl;
   return awaits_publication(store.identity->parameters, store.get_volume_state()) ||
-         (ttl > Duration::zero() &&
-          get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl);
+         ttl == Duration::zero() ||
+         get_group_time() - get_skipped_time() - get_ttl_start_time() < ttl;
 }
 
 bool RaftState::is_after_renewals(std::optional<GroupTime> time) const {
@@ -213,7 +225,7 @@ RaftMessage RaftState::create_message(RaftMessageType type, const Member& receiv
           .sender_id = get_own_id(),
           .receiver_id = receiver.replica_id,
           .term = get_term(),
-          .group_time = get_group_time(),
+          .group_time = suspension_time_ ? *suspension_time_ : get_group_time(),
           .type = type};
 }
 

@@ -51,6 +51,11 @@ class RaftState {
   // Reads the clock on every call: a stamp must not predate a pause of this daemon.
   [[nodiscard]] GroupTime get_group_time() const;
   void advance_group_time(GroupTime group_time);
+  // The clocks of a dormant group drift apart. A follower's lead would end the attachment whose
+  // grant wakes the group, so its messages omit the time from now on, until resume_group_time().
+  void suspend_group_time() { suspension_time_ = suspension_time_.value_or(get_group_time()); }
+  // Drops what this replica has gained on `leader_time` during a suspension.
+  void resume_group_time(GroupTime leader_time);
 
   void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
 
@@ -69,7 +74,8 @@ class RaftState {
   [[nodiscard]] bool has_time_gap() const;
   // Forgets a gap that was recorded by `time`, at which a quorum had none.
   void clear_time_gap(GroupTime time);
-  // Returns whether the volume's ttl has yet to pass on this node's own clock.
+  // Returns whether the volume's ttl has yet to pass on this node's own clock. It is true without
+  // a ttl, because the leader may have missed the update that removed it.
   [[nodiscard]] bool has_ttl_left() const;
   // Makes has_ttl_left() count from now. Joins the open transaction.
   void restart_local_ttl();
@@ -108,6 +114,7 @@ class RaftState {
   LogIndex configuration_index_ = 0;
   std::uint32_t log_feature_level_ = 0;
   std::optional<GroupTime> reader_time_;
+  std::optional<GroupTime> suspension_time_;
   TtlCorrection ttl_correction_;
 };
 

@@ -4,6 +4,12 @@
 
 namespace ramvol {
 
+void send_renewal(const RaftState& state, const Member& receiver, RaftMessage message) {
+  message.set_body(describe_renewal(state.store, state.context.runtime.get_time()));
+  const Duration reportable_age = state.context.get_reportable_age(state.store.renewal->send_time);
+  state.send_message(receiver, message, get_record_bytes(reportable_age));
+}
+
 bool RenewalRounds::is_confirmed(RenewalVersion version) const {
   return replicators_.has_quorum([&](const Replicator& replicator) {
     return replicator.get_progress().renewal_version >= version;
@@ -29,9 +35,8 @@ void RenewalRounds::send_messages() {
     if (replicator.get_progress().renewal_version < version &&
         (is_broadcast || !standbys_.is_standby(replicator))) {
       RaftMessage message = state_.create_message(RaftMessageType::kRenewal, member);
-      message.set_body(describe_renewal(state_.store, state_.context.runtime.get_time()));
       message.flags = needs_answers ? 0 : RaftMessage::kIsIdle;
-      state_.send_message(member, message);
+      send_renewal(state_, member, message);
     }
   }
 }

@@ -10,6 +10,10 @@
 
 namespace ramvol {
 
+// Sends `message` with the stored renewal as its body, and that renewal's
+// RaftContext::get_reportable_age() as its trailer. Release 0.4.0 omits and ignores the trailer.
+void send_renewal(const RaftState& state, const Member& receiver, RaftMessage message);
+
 class RenewalRounds {
  public:
   RenewalRounds(const RaftState& state, const ReplicatorSet& replicators,

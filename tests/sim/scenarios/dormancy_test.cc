@@ -131,6 +131,35 @@ TEST_F(DormantGroup, EndsATtlThatItGetsLater) {
   EXPECT_TRUE(cluster.wait_until([&] { return node_a.get_status(volume_id)->is_retired; }, 10s));
 }
 
+// The clock gains over 9.5 s before the first refresh.
+TEST(DormantClockDrift, DoesNotEndTheNextAttachment) {
+  for (const std::size_t node_index : {0, 1, 2}) {
+    for (const bool is_follower_first : {false, true}) {
+      SCOPED_TRACE(
+          fmt::format("node_index={} is_follower_first={}", node_index, is_follower_first));
+      DormantScenario scenario;
+      scenario.cluster.get_node(node_index).get_clock().set_rate(1.1);
+      ASSERT_EQ(scenario.count_group_messages(100s), 0);
+      scenario.filter_frames(FrameAction::kHold,
+                             [&](const Host& source, const Host&, const Frame& frame) {
+                               return &source == &scenario.node_c && parse_raft_message(frame);
+                             });
+      if (is_follower_first) {
+        scenario.node_c.call_data_plane([&](DataPlane& plane) {
+          plane.update_replica(scenario.volume_id, plane.get_usage(scenario.volume_id)->parameters);
+        });
+      }
+
+      const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id).value();
+      scenario.clear_frame_filter();
+      scenario.network.release_held_frames();
+      scenario.cluster.advance_time(3s);
+
+      EXPECT_OK(writer.write_bytes(0, "second"));
+    }
+  }
+}
+
 TEST(IdleGroup, StaysAwakeAtFeatureLevelThree) {
   DormantScenario scenario({.node_count = 5, .feature_level = 3});
 

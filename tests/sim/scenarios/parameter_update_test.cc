@@ -74,6 +74,17 @@ TEST_F(ParameterUpdate, AWriteWaitsForALeaderWithTheOldSize) {
   EXPECT_OK(write.wait_for_result());
 }
 
+TEST_F(ParameterUpdate, ALeaderWithARemovedTtlDoesNotRetireTheVolume) {
+  set_ttl(5s);
+  update_replica(node_b, kMiB, /*ttl=*/0s);
+  update_replica(node_c, kMiB, /*ttl=*/0s);
+
+  cluster.advance_time(30s);
+
+  EXPECT_FALSE(node_a.get_status(volume_id)->is_retired);
+  EXPECT_EQ(read_text(5), "saved");
+}
+
 TEST_F(ParameterUpdate, ReadsOfTheLeaderHoldANewTtl) {
   check_ttl_under_reader_without_renewals(node_a);
 }

@@ -213,6 +213,24 @@ TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfACopySourceJumps) {
   expect_successor_at(deadline);
 }
 
+// The restarted source cannot vouch for the age of the grant, but it can for the last renewal's.
+TEST_F(RenewalRound, AdmitsASuccessorOnTimeAtANewReplicaAfterRestarts) {
+  cluster.advance_time(8s);
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::crash_daemon);
+  cluster.advance_time(2 * kWriterRenewalInterval);
+  const SimulatedTime deadline = pause_writer();
+  cluster.advance_time(5s);
+  SimulatedNode& new_node = cluster.get_node(3);
+  const Member new_member = cluster.create_joining_replica(volume_id, new_node).value();
+  request_replacement(node_a, /*intent_id=*/1, ReplicaId{2}, new_member);
+  cluster.advance_time(1s);
+  transfer_leadership(new_member.replica_id);
+  cluster.advance_time(500ms);
+  ASSERT_EQ(&cluster.get_leader(volume_id), &new_node);
+
+  expect_successor_at(deadline);
+}
+
 // On a late link each renewal is sent on two connections, and so is refused twice.
 TEST_F(RenewalRound, IsRepeatedOnceForTwoRefusals) {
   cluster.advance_time(kWriterRenewalInterval + 100ms);  // The link has its control connection.
