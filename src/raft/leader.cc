@@ -37,17 +37,15 @@ bool Leader::can_commit() const {
   });
 }
 
-Incarnation Leader::find_only_follower() const {
-  Incarnation node;
-  int count = 0;
+FollowerSet Leader::get_usable_followers() const {
+  FollowerSet followers;
   for (const Replicator& replicator : replicators_) {
     if (replicator.get_member().is_voter() &&
         replicator.get_progress().takes_entries(state_.context)) {
-      node = replicator.get_member().incarnation;
-      ++count;
+      followers.add_node(replicator.get_member().incarnation);
     }
   }
-  return count == 1 ? node : Incarnation{};
+  return followers;
 }
 
 bool Leader::is_quorum_waiting() const {

@@ -10,6 +10,7 @@
 
 #include "raft/copy_log.h"
 #include "raft/follower_reads.h"
+#include "raft/follower_set.h"
 #include "raft/leadership_transfer.h"
 #include "raft/renewal_rounds.h"
 #include "raft/replicator_set.h"
@@ -43,8 +44,8 @@ class Leader {
   // Returns whether a quorum takes entries.
   [[nodiscard]] bool can_commit() const;
 
-  // Returns the node of the only other voter that takes entries, or none.
-  [[nodiscard]] Incarnation find_only_follower() const;
+  // Returns the nodes of the other voters that take entries.
+  [[nodiscard]] FollowerSet get_usable_followers() const;
   // Returns whether uncommitted entries wait for their turn on every link that a quorum could use.
   [[nodiscard]] bool is_quorum_waiting() const;
 

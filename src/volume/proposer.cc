@@ -173,12 +173,38 @@ bool Proposer::queue_write(const Proposal& proposal) {
 }
 
 void Proposer::pop_waiting_write() {
-  const Proposal& proposal = waiting_writes_.front().proposal;
-  context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(proposal));
-  const ConnectionId connection_id = proposal.requester.connection_id;
-  set_waiting_write_bytes(connection_id,
-                          context_.waiting_write_bytes[connection_id] - get_heap_bytes(proposal));
+  WaitingWrite& write = waiting_writes_.front();
+  context_.remove_waiting_bytes(waiting_bytes_, get_heap_bytes(write.proposal));
+  release_connection_share(write);
   waiting_writes_.pop_front();
+}
+
+void Proposer::release_connection_share(WaitingWrite& write) {
+  if (std::exchange(write.counts_for_connection, false)) {
+    const ConnectionId connection_id = write.proposal.requester.connection_id;
+    set_waiting_write_bytes(connection_id, context_.waiting_write_bytes[connection_id] -
+                                               get_heap_bytes(write.proposal));
+  }
+}
+
+// While the node's own link is full, all groups wait alike. Only as much as one attachment sends is
+// released, so a connection that exceeds its pipeline is still paused.
+void Proposer::release_connection_shares() {
+  constexpr std::size_t kMaxReleasedBytes = client_tuning::kMaxInFlightBytes + 2 * kMaxBatchBytes;
+  const RaftContext& raft = context_.raft;
+  if (waiting_writes_.empty() || raft.flow.is_congested() ||
+      raft.runtime.get_time() - waiting_writes_.front().proposal.queue_time <
+          raft.tuning.flow.admission_window.target_latency) {
+    return;
+  }
+  std::size_t released_bytes = 0;
+  for (WaitingWrite& write : waiting_writes_) {
+    released_bytes += get_heap_bytes(write.proposal);
+    if (released_bytes > kMaxReleasedBytes) {
+      break;
+    }
+    release_connection_share(write);
+  }
 }
 
 // Well before its limit a connection gets no more credit, so that it need not send a write twice.
@@ -201,12 +227,14 @@ void Proposer::return_stalled_tickets() {
     return;
   }
   const bool can_commit = leader->can_commit();
-  const Incarnation follower = leader->find_only_follower();
+  const FollowerSet followers = leader->get_usable_followers();
+  const Time now = context_.raft.runtime.get_time();
   for (AppendedRequest& request : appended_requests_) {
     if (!can_commit) {
       context_.write_admission.return_ticket(request.ticket, std::nullopt);
-    } else if (follower != Incarnation{}) {
-      context_.write_admission.move_ticket(request.ticket, follower);
+    } else if (request.index > store_.log.get_base_index()) {
+      context_.write_admission.move_stalled_ticket(
+          request.ticket, followers, now - store_.log.get_entry(request.index).local_time);
     }
   }
 }
@@ -308,7 +336,7 @@ bool Proposer::append_proposal(Proposal proposal) {
       return false;
     }
     flow_.tenant_id = store_.tenant_id;
-    ticket = context_.write_admission.admit_write(flow_, leader.find_only_follower(),
+    ticket = context_.write_admission.admit_write(flow_, leader.get_usable_followers(),
                                                   proposal.payload.size(),
                                                   context_.get_spare_log_bytes());
   }

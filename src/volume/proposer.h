@@ -50,11 +50,14 @@ class Proposer {
 
   [[nodiscard]] bool is_waiting_for_admission() const { return is_waiting_for_admission_; }
 
-  // Keeps a group that cannot commit, or only through one follower, from holding up the writes of
+  // Keeps a group that cannot commit, or only through slow followers, from holding up the writes of
   // others.
   void return_stalled_tickets();
   // The same for a group whose writes wait for the holder of a read lease.
   void return_all_tickets();
+  // Keeps writes that wait for this group alone from pausing their connections, which also carry
+  // the writes of other volumes.
+  void release_connection_shares();
 
   // Sends back every request of a leadership that has ended. Call it before applying any entry.
   void check_leadership();
@@ -66,6 +69,7 @@ class Proposer {
   struct WaitingWrite {
     Proposal proposal;
     std::unique_ptr<std::byte[]> storage;
+    bool counts_for_connection = true;
   };
 
   struct AppendedRequest {
@@ -89,6 +93,7 @@ class Proposer {
   [[nodiscard]] bool is_throttled(const Proposal& proposal) const;
   bool queue_write(const Proposal& proposal);
   void pop_waiting_write();
+  void release_connection_share(WaitingWrite& write);
   void set_waiting_write_bytes(ConnectionId connection_id, std::size_t share_bytes);
 
   VolumeContext& context_;

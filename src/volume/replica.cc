@@ -296,6 +296,7 @@ void Replica::tick(bool is_heartbeat_due) {
     proposer_.propose_reader_renewal();
     proposer_.propose_retirement();
     proposer_.return_stalled_tickets();
+    proposer_.release_connection_shares();
     is_quorum_waiting_ = raft_.get_leader() != nullptr && raft_.get_leader()->is_quorum_waiting();
     readers_.handle_heartbeat();
     load_usage_record();

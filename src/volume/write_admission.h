@@ -7,13 +7,14 @@
 
 #include "link/delay_window.h"
 #include "link/flow_controller.h"
+#include "raft/follower_set.h"
 #include "volume/queue_limit.h"
 
 namespace ramvol {
 
 // Names a window of a WriteAdmissionSet. The node's own has neither field.
 struct AdmissionKey {
-  Incarnation follower;
+  FollowerSet followers;
   std::optional<TenantId> tenant_id;
 
   auto operator<=>(const AdmissionKey&) const = default;
@@ -95,14 +96,15 @@ class WriteAdmission {
 };
 
 // The groups that can commit only through one follower share a window of that follower, so that its
-// slow link does not hold up the other groups. Those share the node's window, unless several
-// tenants use the node: then each tenant has its own, with a QueueLimit.
+// slow link does not hold up the other groups. So do those with the same followers, from a slow
+// commit until that window is idle. The others share the node's window, unless several tenants use
+// the node: then each tenant has its own, with a QueueLimit.
 class WriteAdmissionSet {
  public:
   using Ticket = WriteAdmission::Ticket;
 
   WriteAdmissionSet(Runtime& runtime, const FlowController& flow, const WindowTuning& tuning)
-      : flow_(flow), node_window_(runtime, flow, tuning) {}
+      : flow_(flow), tuning_(tuning), node_window_(runtime, flow, tuning) {}
 
   // Call it for each request of a client. `now` is the running time.
   void record_request(TenantId tenant_id, Duration now) {
@@ -113,15 +115,16 @@ class WriteAdmissionSet {
     last_request_time_ = now;
   }
 
-  // `follower` is none for the node's window, which alone applies while the node's own link is
-  // full.
-  std::optional<Ticket> admit_write(Flow& flow, Incarnation follower, std::uint64_t payload_bytes,
+  // Only the node's window applies while the node's own link is full.
+  std::optional<Ticket> admit_write(Flow& flow, FollowerSet followers, std::uint64_t payload_bytes,
                                     std::uint64_t spare_bytes) {
     AdmissionKey key;
     if (!flow_.is_congested()) {
-      key.follower = follower;
-      if (follower == Incarnation{} && last_request_time_ < contention_end_time_) {
+      if (followers.node_count != 1 && last_request_time_ < contention_end_time_) {
         key.tenant_id = flow.tenant_id;
+      }
+      if (followers.node_count == 1 || other_windows_.contains({followers, key.tenant_id})) {
+        key.followers = followers;
       }
     }
     auto ticket = get_window(key).admit_write(flow, payload_bytes, spare_bytes);
@@ -137,13 +140,17 @@ class WriteAdmissionSet {
     }
   }
 
-  // For a write whose group has lost a follower since its admission.
-  void move_ticket(Ticket& ticket, Incarnation follower) {
+  // Moves a write to the window of its followers, if its group has lost one since the admission, or
+  // if it or another write to them is slow. It has been uncommitted for `age`.
+  void move_stalled_ticket(Ticket& ticket, FollowerSet followers, Duration age) {
+    const bool has_one_follower = followers.node_count == 1;
+    const AdmissionKey key{followers, has_one_follower ? std::nullopt : ticket.key.tenant_id};
     if (const std::uint64_t payload_bytes = ticket.payload_bytes;
-        payload_bytes > 0 && ticket.key.follower != follower && !flow_.is_congested()) {
+        payload_bytes > 0 && ticket.key != key && !flow_.is_congested() &&
+        (has_one_follower || other_windows_.contains(key) || is_ticket_slow(ticket, age))) {
       return_ticket(ticket, std::nullopt);
-      ticket = get_window({follower}).issue_ticket(payload_bytes);
-      ticket.key = {follower};
+      ticket = get_window(key).issue_ticket(payload_bytes);
+      ticket.key = key;
     }
   }
 
@@ -155,6 +162,14 @@ class WriteAdmissionSet {
   }
 
  private:
+  // A full window keeps the age near its target at any rate, so below twice that the rate decides.
+  [[nodiscard]] bool is_ticket_slow(const Ticket& ticket, Duration age) const {
+    constexpr double kMinBytesPerSecond = 32 * kMiB;
+    return age >= 2 * tuning_.target_latency ||
+           (age >= tuning_.target_latency / 2 &&
+            static_cast<double>(ticket.admitted_bytes) < kMinBytesPerSecond * to_seconds(age));
+  }
+
   WriteAdmission& get_window(const AdmissionKey& key) {
     return key == AdmissionKey{}
                ? node_window_
@@ -164,6 +179,7 @@ class WriteAdmissionSet {
   }
 
   const FlowController& flow_;
+  const WindowTuning& tuning_;
   WriteAdmission node_window_;
   std::map<AdmissionKey, WriteAdmission> other_windows_;  // Only while they are in use.
   std::optional<TenantId> last_tenant_id_;

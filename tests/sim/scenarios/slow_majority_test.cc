@@ -79,6 +79,53 @@ TEST_F(SlowMajority, DoesNotDelayAHealthyVolumeOfItsLeader) {
   }
 }
 
+TEST_F(SlowMajority, WithTwoSlowFollowersDoesNotDelayAHealthyVolumeOfItsLeader) {
+  const VolumeId healthy_id =
+      cluster.create_volume({.kind = VolumeKind::kBlock, .node_indexes = {0, 3, 4}}).value();
+  const Attachment writer = cluster.attach_writer(healthy_id).value();
+  for (int count = 0; count < 20; ++count) {
+    start_writer({0, 1, 2}, 500ms);
+  }
+  cluster.advance_time(1s);
+  links[1].set_rate(1.5e6);
+  links[2].set_rate(1.5e6);
+
+  for (int count = 0; count < 18; ++count) {
+    cluster.advance_time(1s);
+    ASSERT_OK(writer.start_write(0, data).wait_for_result(2s));
+  }
+}
+
+TEST_F(SlowMajority, DoesNotDelayAHealthyVolumeOfTheSameClient) {
+  SimulatedClient& client = cluster.add_client({.max_operation_duration = 600s});
+  const auto attach_new_volume = [&](std::vector<std::size_t> node_indexes) {
+    const VolumeOptions options{.kind = VolumeKind::kBlock,
+                                .node_indexes = std::move(node_indexes)};
+    return client.start_attach(cluster.create_volume(options).value(), /*is_writer=*/true)
+        .wait_for_result()
+        .value();
+  };
+  const Attachment writer = attach_new_volume({0, 3, 4});
+  std::vector<Attachment> slow_writers;
+  for (int count = 0; count < 20; ++count) {
+    slow_writers.push_back(attach_new_volume({0, 1, 2}));
+  }
+  cluster.get_node(2).pause_host();
+  links[1].set_rate(1.5e6);
+  cluster.advance_time(2s);
+  for (const Attachment& slow_writer : slow_writers) {
+    for (int count = 0; count < 8; ++count) {
+      write_repeatedly(slow_writer, 0s);
+    }
+  }
+
+  for (int count = 0; count < 18; ++count) {
+    cluster.advance_time(1s);
+    ASSERT_OK(writer.start_write(0, count % 2 == 0 ? "small" : data).wait_for_result(2s));
+  }
+  EXPECT_EQ(error_count, 0);
+}
+
 // The outage starts just before a renewal is due.
 TEST(LongOutage, WithinTheFailoverBoundKeepsAnAttachment) {
   GroupScenario scenario;
