@@ -197,6 +197,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
 - [An output with a generated name crashed the root, or outlived a read-only token](bugs/generated-names-from-clients.md)
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
+- [A leader that had missed `--ttl 0s` deleted its volume](bugs/removed-ttl-confirms-retirement.md)
 - [A replaced volume still acknowledged writes](bugs/replaced-volume-acknowledged-writes.md)
 - [An unfinished creation failed an output](bugs/unfinished-creation-failed-an-output.md)
 - [A creation found its own volume during a rotation](bugs/creation-failed-during-rotation.md)
@@ -212,6 +213,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)
 
+- [Tests of the core that 0.4.0 had weakened](bugs/restored-tests-of-0.5.0.md)
 - [A mount with a revoked token kept reconnecting](bugs/revoked-client-reconnects.md)
 - [Dormant groups and session relays were enabled beside daemons of 0.4.0](bugs/ungated-protocols.md)
 - [A verification stalled the other volumes of its nodes](bugs/verification-stalled-other-volumes.md)
@@ -257,6 +259,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A job's descendants outlived a killed supervisor](bugs/descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bugs/direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bugs/dns-failure-stops-service.md)
+- [Clock drift in a dormant group ended the next attachment](bugs/dormant-clock-drift.md)
 - [`node drain` succeeded after its anchor had been replaced](bugs/drain-of-replaced-node-succeeds.md)
 - [A mount that was detached at once exited with `not_found`](bugs/early-unmount-gave-not-found.md)
 - [A lapsed or ended writer served old pages](bugs/ended-writer-kept-pages.md)
@@ -320,6 +323,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A mount of another user received a job's writes](bugs/mount-inside-a-job.md)
 - [A mount took a job's writes and left unnoticed (partly open)](bugs/mount-left-unnoticed.md)
 - [A mount that outgrew its memory reserve was killed (open without root)](bugs/mount-outgrows-reserve.md)
+- [A new replica delayed a successor after a restart](bugs/new-replica-delays-successor.md)
 - [Open: a node that restarts with 0.2.0 refuses new tokens](bugs/new-token-fails-with-old-leader.md)
 - [A full writer deleted an unlinked file that `O_PATH` held](bugs/o-path-file-deleted.md)
 - [A writer of 0.1.0 with an old size left a journal that became corrupt](bugs/old-writer-corrupted-the-journal.md)
@@ -383,6 +387,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Two tests failed on a slow CPU](bugs/slow-cpu-prolongs-outage.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bugs/slow-follower.md)
 - [A reader on a slow link never answered](bugs/slow-reader-never-answered.md)
+- [Slow volumes held two queues that a healthy volume needed](bugs/slow-volumes-hold-shared-queues.md)
 - [Two jobs in one directory received each other's files](bugs/stacked-mounts.md)
 - [A reader's mapping lagged behind an acknowledged write](bugs/stale-mapping-on-reader.md)
 - [`sendfile` is stale on a reader that gets no fanotify group](bugs/stale-sendfile-without-fanotify-group.md)

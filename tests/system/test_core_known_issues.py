@@ -54,6 +54,11 @@ def test_reads_beside_short_cuts():
     run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
 
 
+@mark_known_issue("a write does not time out while its data moves slowly", failure="a write of")
+def test_large_write_with_the_minimal_budget():
+    run_disabled_test("sim_test", "DISABLED_RenewalRounds/MinimalBudget.*")
+
+
 @mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast")
 def test_one_way_cuts_with_a_fast_clock():
     run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")

@@ -27,16 +27,14 @@ void CacheModel::record_publication(VolumeId volume_id) {
   version.publication.completion = allocate_event_index();
   Key& key = keys_.at(version.key);
   key.changes.push_back(version.publication);
-  if (version.publication.invocation > last_eviction_) {
+  if (version.publication.invocation > key.last_eviction) {
     key.first_publication = std::min(key.first_publication, version.publication.completion);
   }
 }
 
-void CacheModel::record_eviction() {
-  last_eviction_ = allocate_event_index();
-  for (auto& [name, key] : keys_) {
-    key.first_publication = kPending;
-  }
+void CacheModel::record_eviction(const std::string& key) {
+  keys_[key].last_eviction = allocate_event_index();
+  keys_[key].first_publication = kPending;
 }
 
 EventIndex CacheModel::start_deletion(const std::string& key) {

@@ -21,8 +21,8 @@ class CacheModel {
                       bool may_expire);
   void record_publication(VolumeId volume_id);
 
-  // Any key may be absent from now on, until a later publication of it has succeeded.
-  void record_eviction();
+  // The key may be absent from now on, until a later publication of it has succeeded.
+  void record_eviction(const std::string& key);
 
   // Call the first before the request, and the second with its result once it has succeeded.
   EventIndex start_deletion(const std::string& key);
@@ -54,13 +54,13 @@ class CacheModel {
     std::vector<Interval> changes;  // The publications and deletions that have succeeded.
     std::map<EventIndex, EventIndex> deletion_completions;  // By invocation. Or kPending.
     EventIndex first_publication = kPending;  // The first that has begun after the last eviction.
+    EventIndex last_eviction = 0;
     bool may_be_absent = false;
   };
 
   std::map<VolumeId, Version> versions_;
   std::map<std::string, Key> keys_;
   EventIndex last_event_index_ = 0;
-  EventIndex last_eviction_ = 0;
 };
 
 }  // namespace ramvol::sim

@@ -5,13 +5,11 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "ramvol/volume_io.h"
-#include "sim/runtime/scheduler.h"
 
 namespace ramvol::sim {
 
@@ -73,8 +71,6 @@ struct VolumeHistory {
   std::deque<std::string> payloads;  // Those of the writes that are not in the payload pool.
   EventIndex seal_completion = kPending;
   EventIndex last_event_index = 0;
-  // When each write was first sent whole, by its writer_term and sequence number.
-  std::map<std::pair<std::uint64_t, std::uint64_t>, SimulatedTime> transmission_times;
 
   EventIndex allocate_event_index() { return ++last_event_index; }
 };

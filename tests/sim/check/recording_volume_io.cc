@@ -17,14 +17,6 @@ struct RecordingVolumeIo::Recorder {
   bool is_submitting = false;
   SimulatedTime last_verdict_time{};  // A write may wait for as long as those before it succeed.
 
-  std::uint64_t verdict_count = 0;  // Of the writes that have consumed a sequence number.
-
-  // Returns when the oldest open write was first sent whole, or zero.
-  [[nodiscard]] SimulatedTime find_transmission_time() const {
-    const auto entry = history.transmission_times.find({attachment.writer_term, verdict_count + 1});
-    return entry != history.transmission_times.end() ? entry->second : SimulatedTime{};
-  }
-
   // Checks what all callbacks have in common.
   void check_completion(std::string_view operation, SimulatedTime start_time) const {
     const Scheduler& scheduler = host.get_scheduler();
@@ -50,7 +42,6 @@ struct RecordingVolumeIo::Recorder {
     write.result = result;
     if (result || result.error().code == ErrorCode::kNoSpace) {
       last_verdict_time = host.get_scheduler().get_time();
-      ++verdict_count;
     }
     if (host.get_scheduler().is_tracing(TraceLevel::kEvents)) {
       trace_operation(format_write(write));
@@ -124,11 +115,7 @@ void RecordingVolumeIo::write_async(WriteBatch batch, Callback<WriteResult> call
   volume_io_->write_async(
       std::move(batch), [recorder = recorder_, &write, callback = std::move(callback),
                          start_time = recorder.host.get_scheduler().get_time()](auto result) {
-        // However late its first transmission is, that at most doubles the bound of a write.
-        const SimulatedTime turn_time = std::max(start_time, recorder->last_verdict_time);
-        recorder->check_completion(
-            "write", std::clamp<SimulatedTime>(recorder->find_transmission_time(), turn_time,
-                                               turn_time + recorder->max_operation_duration));
+        recorder->check_completion("write", std::max(start_time, recorder->last_verdict_time));
         recorder->complete_write(write, result);
         callback(std::move(result));
       });

@@ -63,21 +63,7 @@ void ReplicaChecker::check_statuses(SimulatedNode& node) {
   }
 }
 
-// A write waits while its payload moves, so its bound counts from when its client has first sent
-// all of it. That uses none of the client's own evidence, and a repetition does not count.
-void ReplicaChecker::record_write_transmission(const Host& source, const Frame& frame) {
-  const auto request = parse_client_request(frame);
-  const auto volume = request && request->type == RequestType::kWrite
-                          ? volumes_.find(request->volume_id)
-                          : volumes_.end();
-  if (volume != volumes_.end()) {
-    volume->second.history.transmission_times.try_emplace(
-        {get_value(request->writer_term), request->argument}, source.get_scheduler().get_time());
-  }
-}
-
 void ReplicaChecker::check_frame(const Host& source, const Frame& frame) {
-  record_write_transmission(source, frame);
   const auto message = parse_raft_message(frame);
   if (!message || (message->type != RaftMessageType::kVoteRequest &&
                    message->type != RaftMessageType::kVoteResponse)) {

@@ -47,7 +47,6 @@ class ReplicaChecker {
     std::map<LogIndex, std::uint64_t> digests;
   };
 
-  void record_write_transmission(const Host& source, const Frame& frame);
   void check_digest(const SimulatedNode& node, VolumeId volume_id);
   void mark_missing_replicas(const SimulatedNode& node);
   void check_status(const SimulatedNode& node, const ReplicaStatus& status);

@@ -265,6 +265,14 @@ void CacheWorkload::change_quota(SimulatedClient& client) {
   });
 }
 
+void CacheWorkload::record_logged_eviction(std::string_view line) {
+  for (const std::string& key : kCacheKeys) {
+    if (line.ends_with(" is evicted") && line.starts_with(fmt::format("cache key={} of ", key))) {
+      model_.record_eviction(key);
+    }
+  }
+}
+
 void CacheWorkload::delete_key(SimulatedClient& client, const std::string& key) {
   client.post_task([this, &client, key] {
     client.get_root_client().delete_cache(

@@ -4,7 +4,7 @@
 
 #include "sim/check/cache_model.h"
 #include "sim/random/workload.h"
-#include "sim/runtime/rare_branches.h"
+#include "sim/runtime/log_listener.h"
 
 namespace ramvol::sim {
 
@@ -28,6 +28,7 @@ class CacheWorkload {
   void require(const CheckFailure& failure) const;
   void delete_key(SimulatedClient& client, const std::string& key);
   void change_quota(SimulatedClient& client);
+  void record_logged_eviction(std::string_view line);
   void wait_for_collection();
   CheckFailure find_garbage();
 
@@ -37,11 +38,7 @@ class CacheWorkload {
   Random random_;
   CacheModel model_;
   std::uint64_t action_count_ = 0;
-  RareBranchListener eviction_listener_{[this](std::string_view name) {
-    if (name == "root.evict_cache") {
-      model_.record_eviction();
-    }
-  }};
+  LogListener eviction_listener_{[this](std::string_view line) { record_logged_eviction(line); }};
   std::vector<std::weak_ptr<Job>> jobs_;
 };
 

@@ -196,13 +196,16 @@ INSTANTIATE_TEST_SUITE_P(Roles, CappedLink,
                                          CappedLinkParameters{CappedRole::kAll, false},
                                          CappedLinkParameters{CappedRole::kAll, true}));
 
+// The parameter is the feature level.
+class MinimalBudget : public testing::TestWithParam<std::uint32_t> {};
+
 // Losses have left the nodes their minimum, at which the write would outlast the attachment.
-TEST(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
+TEST_P(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
   const std::uint64_t budget_bytes = FlowTuning().min_budget_bytes;
   GroupScenario scenario({.tuning = {.flow = {.initial_budget_bytes = budget_bytes,
                                               .max_budget_bytes = budget_bytes,
                                               .max_floor_bytes = budget_bytes}},
-                          .feature_level = kCloneFeatureLevel,
+                          .feature_level = GetParam(),
                           .network = {.min_latency = 80ms, .max_latency = 80ms}});
   SimulatedCluster& cluster = scenario.cluster;
   const Attachment writer =
@@ -213,6 +216,10 @@ TEST(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
   EXPECT_OK(writer.write_bytes(0, std::string(1 * kMiB, 'x')));
   EXPECT_OK(writer.write_bytes(0, "next"));
 }
+
+INSTANTIATE_TEST_SUITE_P(LoggedRenewals, MinimalBudget, testing::Values(kCloneFeatureLevel));
+// This is a known issue: only a group with logged renewals gets a larger budget for a late commit.
+INSTANTIATE_TEST_SUITE_P(DISABLED_RenewalRounds, MinimalBudget, testing::Values(kMaxFeatureLevel));
 
 // Only the warning of another leader gets through.
 // The parameter is whether the warning reaches the group's followers only through other nodes.

@@ -573,6 +573,26 @@ TEST_P(LossOfAllVoters, KeepsADeletionAfterManyRemovals) {
 
 INSTANTIATE_TEST_SUITE_P(OfTheRoot, LossOfAllVoters, testing::Values(false));
 
+// The call ends while the recovery still waits for the lease of the old root.
+TEST_P(RecoveredRoot, ReportsNoSuccessForACreationWhoseVolumeIsLost) {
+  filter_control_messages(
+      [this](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
+        return envelope.command().has_create_replica() && &destination != &cluster.get_node(13)
+                   ? FrameAction::kDrop
+                   : FrameAction::kDeliver;
+      });
+  SimulatedClient& client = cluster.add_client();
+  const auto creation = client.call_root(
+      &RootClient::create_volume,
+      CreateVolumeOptions{.name = "new", .parameters = {kMiB}, .near_node = "node-13"});
+  lose_root(100ms);
+  network.set_frame_filter({});
+  recover_root();
+
+  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_volume("new").state(), control::VOLUME_LOST);
+}
+
 // Only here a call can span a recovery, which at the next level outwaits the old root's lease.
 class UnfinalizedRecovery : public RecoveredRoot {
  protected:

@@ -1,0 +1,19 @@
+# Tests of the core that 0.4.0 had weakened
+
+**Found by** an independent review of the changes between releases 0.3.0 and 0.4.0.
+
+| What 0.4.0 did | Now | Result |
+|---|---|---|
+| The simulator counted a write's 10 s from its first complete transmission, which allowed 20 s | It counts from the call, or from the verdict of the write before it. The record of transmissions is removed, and nothing extends the bound | See below |
+| It deleted the list of seeds with late operations, so that bug had no expected failure | Seeds change their executions, so two scenarios show the bug: `test_reads_beside_short_cuts` and `test_large_write_with_the_minimal_budget` | Both are expected to fail, each with its own message |
+| In the cache model, one eviction excused the absence of every key | It excuses only the evicted key, which the model reads from the root leader's log line | Passes |
+| `MinimalBudget` ran only at feature level 2 | It also runs at the highest level | **It fails there**: the write takes 34.6 s. From level 3 on, a late commit gets no larger budget. [That budget made capped links fail](../design/renewal-rounds.md#removing-the-old-heuristics), so it was not restored, and the case is an expected failure |
+| `FailsACreationWhoseVolumeIsLost` ran only at level 2 | `ReportsNoSuccessForACreationWhoseVolumeIsLost` is the same scenario at the highest level | The call cannot give `lost` there, because it ends before the recovery has outwaited the old root's lease. The test requires `unknown_outcome`, and then the state `lost` |
+| The test of a creation with two nodes avoided a paused gateway | `LeavesNothingBehindOfACreationThatAPausedGatewayHolds` already covered the running client | Needs nothing |
+| 40% of the seeds started at level 2, and no large run followed | 60% start at the highest level, and about 27% reach it during their faults | The runs of this release are below. They are far smaller than 100,000 seeds |
+| Nothing ran the two disabled tests of the root's lease | `test_only_one_root_serves_names` already ran them | Needs nothing. Each other disabled test has such a wrapper too, except for the size of `RootCappedLink` that takes over 15 minutes |
+| It deleted the tests of removed releases and features | The deadlock of `readv` beside `mmap` has `test_split_read_completes_while_its_process_waits_in_mmap`. `watch_test.cc` covers the watches, which serve only clients of 0.3.0 and so get no random coverage again | Needs nothing more |
+
+## Random runs
+
+With the strict bound and the strict cache model, and before this release's fixes of replication, seeds 0 to 1,499 passed.
