@@ -107,6 +107,7 @@ TEST_F(SlowMajority, DoesNotDelayAHealthyVolumeOfTheSameClient) {
   };
   const Attachment writer = attach_new_volume({0, 3, 4});
   std::vector<Attachment> slow_writers;
+  slow_writers.reserve(20);
   for (int count = 0; count < 20; ++count) {
     slow_writers.push_back(attach_new_volume({0, 1, 2}));
   }
