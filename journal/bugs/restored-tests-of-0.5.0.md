@@ -5,7 +5,7 @@
 | What 0.4.0 did | Now | Result |
 |---|---|---|
 | The simulator counted a write's 10 s from its first complete transmission, which allowed 20 s | It counts from the call, or from the verdict of the write before it. The record of transmissions is removed, and nothing extends the bound | See below |
-| It deleted the list of seeds with late operations, so that bug had no expected failure | Seeds change their executions, so two scenarios show the bug: `test_reads_beside_short_cuts` and `test_large_write_with_the_minimal_budget` | Both are expected to fail, each with its own message |
+| It deleted the list of seeds with late operations, so that bug had no expected failure | Seeds change their executions, so besides seed 7984, two scenarios show the bug: `test_reads_beside_short_cuts` and `test_large_write_with_the_minimal_budget` | All three are expected to fail, each with its own message |
 | In the cache model, one eviction excused the absence of every key | It excuses only the evicted key, which the model reads from the root leader's log line | Passes |
 | `MinimalBudget` ran only at feature level 2 | It also runs at the highest level | **It fails there**: the write takes 34.6 s. From level 3 on, a late commit gets no larger budget. [That budget made capped links fail](../design/renewal-rounds.md#removing-the-old-heuristics), so it was not restored, and the case is an expected failure |
 | `FailsACreationWhoseVolumeIsLost` ran only at level 2 | `ReportsNoSuccessForACreationWhoseVolumeIsLost` is the same scenario at the highest level | The call cannot give `lost` there, because it ends before the recovery has outwaited the old root's lease. The test requires `unknown_outcome`, and then the state `lost` |
@@ -17,3 +17,5 @@
 ## Random runs
 
 With the strict bound and the strict cache model, and before this release's fixes of replication, seeds 0 to 1,499 passed.
+After those fixes, seeds 5,000 to 6,999 and the 416 of `seeds.txt` had one failure. In seed 7984, a write of 1 MiB succeeds after 11.6 s. Its client sends it again after each of several crashes, and each transfer counts as progress and defers the timeout.
+That is the known issue which the loosened bound hid, so the seed has moved from `seeds.txt` to `test_write_beside_a_series_of_crashes`.

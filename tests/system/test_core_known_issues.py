@@ -59,6 +59,12 @@ def test_large_write_with_the_minimal_budget():
     run_disabled_test("sim_test", "DISABLED_RenewalRounds/MinimalBudget.*")
 
 
+@mark_known_issue("a write does not time out while its data moves between faults",
+                  failure="a write of")
+def test_write_beside_a_series_of_crashes():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
+
+
 @mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast")
 def test_one_way_cuts_with_a_fast_clock():
     run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")
