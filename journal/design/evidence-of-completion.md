@@ -53,4 +53,7 @@ So such a change counts for a detached process only if it has reaped a child, wh
 
 It does not show the sender of a signal before that exit. The usual foreign one is the OOM killer's, which `/proc/vmstat` counts. No test covers that branch, because it needs an OOM kill on the machine.
 
+The first version failed 8 of 16 series of 25 jobs that killed a server and exited at once, on a loaded machine. The supervisor had looked while a handler had restored the default action but not yet raised the signal, or had missed a process that was being adopted.
+The first state leaves no trace, so a death within 50 ms of the process's own time counts as the command's doing. The search for descendants now repeats.
+
 A wrong guess: after a pause of the supervisor, a signal at first counted only for a process that had changed the output. The test's writer had only inherited its descriptor, and was published. Every such signal now counts.

@@ -1,5 +1,6 @@
 #include "job/descendant_reaper.h"
 
+#include <fmt/format.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
@@ -7,6 +8,7 @@
 
 #include "base/signals.h"
 #include "net/boot_clock.h"
+#include "os/mount_users.h"
 #include "os/process_status.h"
 
 namespace ramvol {
@@ -15,6 +17,18 @@ namespace {
 constexpr std::uint64_t kTerminationSignalMask =
     get_signal_mask(SIGHUP) | get_signal_mask(SIGINT) | get_signal_mask(SIGQUIT) |
     get_signal_mask(SIGKILL) | get_signal_mask(SIGTERM);
+
+// A handler restores the default action before it raises its signal again, and shows no trace of
+// the signal in between. A process gets this time for that, besides its waits for a CPU.
+constexpr Duration kReraiseTimeout = 50ms;
+
+// `proc_id` is the id in /proc. Returns for how long its first thread has waited for a CPU.
+Duration read_cpu_wait_time(pid_t proc_id) {
+  std::int64_t run_ns = 0;
+  std::int64_t wait_ns = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", proc_id)) >> run_ns >> wait_ns;
+  return Duration(wait_ns);
+}
 
 std::uint64_t read_oom_kill_count() {
   std::ifstream file("/proc/vmstat");
@@ -72,8 +86,10 @@ bool DescendantReaper::reap_children() {
     const bool is_thread = tracee != traced_process_ids_.end() && tracee->second != id;
     const bool is_command = id == command_id_ && !command_exit_;
     std::optional<DescendantRecord> orphan;
+    Duration cpu_wait_time{};
     if (child.si_code != CLD_TRAPPED && child.si_status != 0 && !is_thread && !is_command) {
       orphan = describe_zombie(id, sessions_);
+      cpu_wait_time = is_proc_of_own_namespace() ? read_cpu_wait_time(id) : 0s;
     }
     int status = 0;
     if (waitpid(id, &status, WNOHANG | __WALL) != id) {
@@ -84,9 +100,9 @@ bool DescendantReaper::reap_children() {
     } else if (is_command) {
       record_command_exit(status);
     } else if (child.si_code == CLD_TRAPPED && !is_thread) {  // It was killed since waitid().
-      record_orphan_exit({.id = id}, status);
+      record_orphan_exit({.id = id}, status, cpu_wait_time);
     } else if (orphan) {
-      record_orphan_exit(*orphan, status);
+      record_orphan_exit(*orphan, status, cpu_wait_time);
     }
   }
   return false;
@@ -107,37 +123,53 @@ void DescendantReaper::record_command_exit(int wait_status) {
   command_exit_->time = was_paused_ ? command_running_time_ : now;
   if (was_paused_) {
     early_signals_.clear();
+    snapshot_time_ = Time();
   }
 }
 
-// A process that is dying, or that handles SIGTERM, may leave its children or signal them.
+// A process that is dying, or that handles SIGTERM, may leave its children or signal them. A pass
+// misses a process that is adopted meanwhile.
 void DescendantReaper::record_early_signals() {
+  constexpr int kMaxPassCount = 4;
   struct Parent {
+    pid_t process_id = 0;
     bool is_dying = false;
     std::uint64_t forwarded_mask = 0;
   };
   std::map<pid_t, Parent> parents;  // By the id in /proc.
-  visit_descendants([&](const Descendant& process) {
-    const std::optional<ProcessStatus> status = read_process_status(process.id);
-    if (!status) {
+  const auto record_process = [&](const Descendant& process) {
+    std::optional<ProcessStatus> status = read_process_status(process.id);
+    if (!status || early_signals_.contains(status->process_id)) {
       return;
     }
     const Parent parent = parents[status->parent_id];
     const std::uint64_t caught_mask = status->caught_signals & kTerminationSignalMask;
     const bool catches_sigterm = (caught_mask & get_signal_mask(SIGTERM)) != 0;
     EarlySignals& signals = early_signals_[status->process_id];
-    signals.certain_mask = status->is_zombie ? kTerminationSignalMask : status->pending_signals;
-    signals.possible_mask = parent.forwarded_mask;
-    if (catches_sigterm && !status->is_zombie && (process.is_child || parent.is_dying) &&
+    signals = {.certain_mask = status->pending_signals,
+               .possible_mask = parent.forwarded_mask,
+               .cpu_wait_time = read_cpu_wait_time(process.id)};
+    if (catches_sigterm && (process.is_child || parent.is_dying) &&
         trace_threads(process, status->process_id)) {
       signals.handled_mask = caught_mask;
     } else {
       signals.possible_mask |= caught_mask;
+      if (read_process_status(process.id).value_or(*status).is_zombie) {
+        signals.certain_mask = kTerminationSignalMask;
+      }
     }
+    early_signals_[parent.process_id].child_ids.push_back(status->process_id);
     parents[process.id] = {
-        .is_dying = (status->pending_signals & ~caught_mask & kTerminationSignalMask) != 0,
+        .process_id = status->process_id,
+        .is_dying = (signals.certain_mask & ~caught_mask & kTerminationSignalMask) != 0,
         .forwarded_mask = parent.forwarded_mask | (catches_sigterm ? caught_mask : 0)};
-  });
+  };
+  std::size_t previous_count = SIZE_MAX;
+  for (int pass = 0; pass < kMaxPassCount && early_signals_.size() != previous_count; ++pass) {
+    previous_count = early_signals_.size();
+    visit_descendants(record_process);
+  }
+  snapshot_time_ = read_boot_clock();
 }
 
 // Any thread can take a signal of the process, but the kernel prefers the first.
@@ -170,7 +202,8 @@ void DescendantReaper::resume_tracee(pid_t thread_id, int wait_status) {
   ptrace(PTRACE_CONT, thread_id, nullptr, std::intptr_t{signal_number});
 }
 
-void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_status) {
+void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_status,
+                                          Duration cpu_wait_time) {
   orphan.end_time = read_boot_clock();
   orphan.exit_code = to_shell_exit_code(wait_status);
   orphan.is_killed = WIFSIGNALED(wait_status);
@@ -178,11 +211,20 @@ void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_stat
   const EarlySignals signals = command_exit_ ? early_signals_[orphan.id]
                                              : EarlySignals{.certain_mask = kTerminationSignalMask};
   const std::uint64_t mask = get_exit_signal_mask(orphan.exit_code);
+  const bool is_reraised =
+      orphan.is_killed && mask != get_signal_mask(SIGKILL) && snapshot_time_ != Time() &&
+      orphan.end_time - snapshot_time_ <
+          kReraiseTimeout + std::max(cpu_wait_time - signals.cpu_wait_time, Duration::zero());
   const bool is_early_signal =
-      (mask & kTerminationSignalMask & (signals.certain_mask | signals.handled_mask)) != 0;
+      (mask & kTerminationSignalMask) != 0 &&
+      (is_reraised || (mask & (signals.certain_mask | signals.handled_mask)) != 0);
   const bool may_be_oom_kill =
       mask == get_signal_mask(SIGKILL) && read_oom_kill_count() != initial_oom_kill_count_;
   if (is_early_signal && !may_be_oom_kill && !has_terminated_) {
+    for (const pid_t child_id : signals.child_ids) {  // Its handler may have forwarded the signal.
+      EarlySignals& child = early_signals_[child_id];
+      child.certain_mask |= child.possible_mask & mask;
+    }
     return;
   }
   orphan.may_be_intended = !command_exit_ || is_early_signal ||

@@ -49,6 +49,8 @@ class DescendantReaper {
     std::uint64_t certain_mask = 0;
     std::uint64_t handled_mask = 0;  // It is traced, and has not got these again.
     std::uint64_t possible_mask = 0;
+    Duration cpu_wait_time{};      // Until that exit.
+    std::vector<pid_t> child_ids;  // At that exit.
   };
 
   // Returns whether this process was stopped since the last call.
@@ -58,13 +60,14 @@ class DescendantReaper {
   // Returns false if a thread may not be traced.
   bool trace_threads(const Descendant& process, pid_t process_id);
   void resume_tracee(pid_t thread_id, int wait_status);
-  void record_orphan_exit(DescendantRecord orphan, int wait_status);
+  void record_orphan_exit(DescendantRecord orphan, int wait_status, Duration cpu_wait_time);
 
   pid_t command_id_;
   FileDescriptor signals_;
   JobSessions sessions_;
   std::uint64_t initial_oom_kill_count_;
   Time command_running_time_;  // The command had not exited by then.
+  Time snapshot_time_;         // Of early_signals_.
   bool was_paused_ = false;    // Since that time.
   bool has_terminated_ = false;
   std::optional<CommandExit> command_exit_;

@@ -163,6 +163,29 @@ def test_server_may_end_late_by_its_handler_for_the_signal_of_the_command(cluste
         job.assert_complete(b"data\n")
 
 
+@pytest.mark.timed
+@requires_native_speed
+def test_server_may_have_restored_the_default_action_at_the_exit(cluster):
+    server = format_python_command("""
+import os, signal, sys, time
+print("data", flush=True)
+os.mknod("ready")
+while os.path.exists("/proc/" + sys.argv[1]):
+    time.sleep(0.001)
+time.sleep(0.005)
+signal.raise_signal(signal.SIGTERM)
+""", "$$")
+    Job(cluster, "seal", f"{server} > $0/file & {UNTIL_READY}").assert_complete(b"data\n")
+
+
+def test_server_may_forward_the_signal_of_the_command_late(cluster):
+    script = f"""(trap 'sleep 0.3; kill $!; exit 143' TERM
+        sh -c 'echo data; touch ready; exec sleep 60' > $0/file & wait) &
+        {UNTIL_READY}; kill $!"""
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_complete(b"data\n")
+
+
 @pytest.mark.parametrize("ending", HANDLER_ENDINGS)
 def test_writer_that_another_process_terminates_prevents_seal_and_publication(cluster, ending):
     kinds = STRICT_KINDS if ending == "exit" else SEALED_KINDS
