@@ -1,33 +1,83 @@
 #include "job/local_volume.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
+#include "base/error.h"
+#include "os/host_settings.h"
 
 namespace ramvol {
 
+// The kernel can evict the pages of a file on a disk.
+Result<std::shared_ptr<LocalVolume>> LocalVolume::create(Runtime& runtime, const VolumeRoute& route,
+                                                         const std::string& directory) {
+  const HostSettings host = read_host_settings();
+  FileDescriptor file;
+  if (route.parameters.size_bytes > std::min(host.memory_limit_bytes, host.memory_high_bytes) / 4) {
+    file.reset(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  }
+  if (!file.is_valid()) {
+    file.reset(memfd_create("ramvol-cache", MFD_CLOEXEC));
+  }
+  if (!file.is_valid()) {
+    return make_system_error("create the file of a local cache");
+  }
+  return std::make_shared<LocalVolume>(runtime, route, std::move(file));
+}
+
+// A new page is written whole, because its offset may have belonged to another.
+Result<void> LocalVolume::write_piece(const Piece& piece, const std::byte* data) {
+  const auto end_offset = static_cast<off_t>((pages_.size() + free_offsets_.size()) * kPageSize);
+  const auto [page, is_new] = pages_.try_emplace(piece.key, end_offset);
+  std::array<std::byte, kPageSize> new_page{};
+  Bytes bytes(data, piece.length);
+  if (is_new) {
+    std::ranges::copy(bytes, new_page.begin() + piece.offset);
+    bytes = new_page;
+    if (!free_offsets_.empty()) {
+      page->second = free_offsets_.back();
+      free_offsets_.pop_back();
+    }
+  }
+  errno = ENOSPC;  // The cause of a short write, which does not set errno.
+  const off_t offset = page->second + static_cast<off_t>(is_new ? 0 : piece.offset);
+  return pwrite(file_.get(), bytes.data(), bytes.size(), offset) == std::ssize(bytes)
+             ? Result<void>()
+             : make_system_error("write the file of a local cache");
+}
+
 // WriteBatch has turned the unaligned edges of a discard into writes.
-void LocalVolume::apply_operation(const WriteBatch::Operation& operation) {
+Result<void> LocalVolume::apply_operation(const WriteBatch::Operation& operation) {
   const Extent& extent = operation.extent;
   if (operation.data == nullptr) {
     const PageKey first_key{extent.stream_id, extent.offset / kPageSize};
-    pages_.erase(pages_.lower_bound(first_key),
-                 pages_.lower_bound(first_key.advance(extent.length / kPageSize)));
-    return;
+    const auto end = pages_.lower_bound(first_key.advance(extent.length / kPageSize));
+    for (auto page = pages_.lower_bound(first_key); page != end; page = pages_.erase(page)) {
+      free_offsets_.push_back(page->second);
+    }
+    return {};
   }
+  Result<void> result;
   const std::byte* data = operation.data;
   visit_pieces(extent, [&](const Piece& piece) {
-    std::copy_n(data, piece.length, pages_[piece.key].begin() + piece.offset);
+    result = result.and_then([&] { return write_piece(piece, data); });
     data += piece.length;
   });
+  return result;
 }
 
 void LocalVolume::write_async(WriteBatch batch, Callback<WriteResult> callback) {
   for (const WriteBatch::Operation& operation : batch.get_operations()) {
-    apply_operation(operation);
+    file_result_ = file_result_.and_then([&] { return apply_operation(operation); });
   }
-  timers_.schedule(0s, [result = WriteResult{++log_index_, get_used_bytes()},
-                        callback = std::move(callback)] { callback(result); });
+  timers_.schedule(
+      0s,
+      [result = file_result_.map([this] { return WriteResult{++log_index_, get_used_bytes()}; }),
+       callback = std::move(callback)] { callback(result); });
 }
 
 void LocalVolume::read_since_async(ReadRequest request,
@@ -43,11 +93,18 @@ void LocalVolume::read_since_async(ReadRequest request,
         const std::size_t data_offset = data.size();
         data.resize(data_offset + piece.length);
         if (const auto page = pages_.find(piece.key); page != pages_.end()) {
-          std::copy_n(page->second.begin() + piece.offset, piece.length, &data[data_offset]);
+          const off_t offset = page->second + static_cast<off_t>(piece.offset);
+          if (std::cmp_not_equal(pread(file_.get(), &data[data_offset], piece.length, offset),
+                                 piece.length) &&
+              file_result_) {
+            file_result_ = make_system_error("read the file of a local cache");
+          }
         }
       });
     }
-    callback(ReadResult{.log_index = log_index_, .used_bytes = get_used_bytes(), .data = data});
+    callback(file_result_.map([&] {
+      return ReadResult{.log_index = log_index_, .used_bytes = get_used_bytes(), .data = data};
+    }));
   });
 }
 

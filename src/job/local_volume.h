@@ -1,10 +1,11 @@
-// A private volume in this process's memory, for a cache that the cluster cannot provide. It starts
+// A private volume in an unnamed local file, for a cache that the cluster cannot provide. It starts
 // empty, has the quota of a clone, and ends with the process. Not thread-safe.
 #pragma once
 
-#include <array>
 #include <map>
+#include <memory>
 
+#include "base/file_descriptor.h"
 #include "base/timer_queue.h"
 #include "wire/batch.h"
 #include "wire/clocked_volume_io.h"
@@ -14,11 +15,16 @@ namespace ramvol {
 
 class LocalVolume : public ClockedVolumeIo {
  public:
-  // Takes only the name and the size from `route`.
-  LocalVolume(Runtime& runtime, const VolumeRoute& route)
+  // Takes only the name and the size from `route`. The file is in memory, unless that could exceed
+  // a memory limit and the file system of `directory` can hold it. `directory` may be empty.
+  static Result<std::shared_ptr<LocalVolume>> create(Runtime& runtime, const VolumeRoute& route,
+                                                     const std::string& directory);
+
+  LocalVolume(Runtime& runtime, const VolumeRoute& route, FileDescriptor file)
       : runtime_(runtime),
         timers_(runtime),
-        info_{route.name, VolumeKind::kFiles, route.parameters.size_bytes, /*writer_term=*/1} {}
+        info_{route.name, VolumeKind::kFiles, route.parameters.size_bytes, /*writer_term=*/1},
+        file_(std::move(file)) {}
 
   [[nodiscard]] AttachmentInfo get_info() const override { return info_; }
   [[nodiscard]] Result<void> check_attachment() override { return {}; }
@@ -29,7 +35,7 @@ class LocalVolume : public ClockedVolumeIo {
   [[nodiscard]] bool has_readers() const override { return false; }
   [[nodiscard]] std::vector<LayerInfo> get_layers() const override { return {}; }
 
-  // The file system refuses the changes that exceed the size, so this accepts every batch.
+  // The file system refuses the changes that exceed the size, so this fails only with the file.
   void write_async(WriteBatch batch, Callback<WriteResult> callback) override;
   void read_since_async(ReadRequest request, std::optional<std::uint64_t> min_log_index,
                         Callback<ReadResult> callback) override;
@@ -38,15 +44,17 @@ class LocalVolume : public ClockedVolumeIo {
   void release_with_action(ReleaseAction action, Callback<void> callback) override;
 
  private:
-  using Page = std::array<std::byte, kPageSize>;
-
   [[nodiscard]] std::uint64_t get_used_bytes() const { return pages_.size() * kPageSize; }
-  void apply_operation(const WriteBatch::Operation& operation);
+  Result<void> write_piece(const Piece& piece, const std::byte* data);
+  Result<void> apply_operation(const WriteBatch::Operation& operation);
 
   Runtime& runtime_;
   TimerQueue timers_;
   AttachmentInfo info_;
-  std::map<PageKey, Page> pages_;
+  FileDescriptor file_;
+  std::map<PageKey, off_t> pages_;  // The offset of each in file_.
+  Result<void> file_result_;        // Its first error fails all later calls.
+  std::vector<off_t> free_offsets_;
   std::uint64_t log_index_ = 1;
 };
 

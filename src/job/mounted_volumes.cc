@@ -346,7 +346,7 @@ Result<void> MountedVolumes::check_cache_stall(const CacheRequest& request, Dura
                     format_duration(request.timeout));
 }
 
-void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
+Result<void> MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
   const std::string& key = request.cache->keys.front();
   JobCache cache(*request.cache);
   cache.warn_of_publication(
@@ -356,11 +356,16 @@ void MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
   const VolumeRoute route{
       .name = "cache.local",
       .parameters = {.size_bytes = request.creation->size_bytes, .privacy = Privacy::kPrivate}};
+  // The directory of a nested cache is in a mount that this thread serves.
+  const auto volume = LocalVolume::create(
+      get_loop(), route, request.outer_directory.empty() ? request.options.directory : "");
+  RAMVOL_RETURN_IF_ERROR(volume);
   volumes_.push_back({.request = std::move(request),
                       .route = route,
-                      .attachment = std::make_shared<LocalVolume>(get_loop(), route),
+                      .attachment = *volume,
                       .cache = cache,
                       .is_local = true});
+  return {};
 }
 
 Result<void> MountedVolumes::mount_cache(const MountRequest& request,
@@ -379,8 +384,7 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
       dynamic_cast<ClockedVolumeIo&>(*volumes_.back().attachment)
           .release_with_action(ReleaseAction::kRetire, [](const Result<void>& /*result*/) {});
       volumes_.pop_back();
-      add_local_cache(request, result.error());
-      return {};
+      return add_local_cache(request, result.error());
     }
     if (is_volume_at_fault && cache.skip_restored_version(result.error())) {
       if (is_attached) {
@@ -389,8 +393,7 @@ Result<void> MountedVolumes::mount_cache(const MountRequest& request,
         volumes_.pop_back();
       }
     } else if (!result && !is_attached && cache.may_run_without_clone(result.error())) {
-      add_local_cache(request, result.error());
-      return {};
+      return add_local_cache(request, result.error());
     } else {
       return result;
     }

@@ -116,7 +116,7 @@ class MountedVolumes {
   Result<void> add_clone(const MountRequest& request, const JobCache& cache,
                          const std::function<bool()>& is_cancelled);
   Result<void> check_cache_stall(const CacheRequest& request, Duration stall_time);
-  void add_local_cache(MountRequest request, const Error& cause);
+  Result<void> add_local_cache(MountRequest request, const Error& cause);
   Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
   void handle_pending_signals();
 

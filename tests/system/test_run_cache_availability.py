@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness.files import requires_root
 from harness.programs import EXIT_CODES
 
 
@@ -48,6 +49,24 @@ def test_job_waits_2_s_for_its_cache_by_default(cluster):
         result, cache = run_script(job, "main", "ls")
     assert (result.returncode, result.stdout, cache["restored_key"]) == (0, b"", None)
     assert b"key=main is an empty local directory" in result.stderr and b" 2s" in result.stderr
+
+
+@requires_root
+def test_local_cache_that_could_exceed_a_memory_limit_is_a_file_beneath_its_directory(cluster):
+    cluster.run("tenant", "create", "team", "--quota", "4MiB")
+    tenant = cluster.use_tenant("team")
+    # The files of a limit, in both versions of cgroups.
+    tenant.command_prefix = ["unshare", "--mount", "sh", "-ec", """
+        mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
+        echo 900000000 | tee /sys/fs/cgroup/memory.max > /sys/fs/cgroup/memory/memory.limit_in_bytes
+        exec "$@" """, "sh"]
+    script = """head -c 32M /dev/urandom > old; sync old; rm old; seq 2000000 > new; sync new
+        stat -L -c '%d %s' $(find /proc/${RAMVOL_JOB_IDS%%.*}/fd -lname "$0/#*")
+        test "$(seq 2000000 | cksum)" = "$(dd if=new iflag=direct bs=1M status=none | cksum)" """
+    result, _ = run_script(tenant, "main", script, "size=1GiB")
+    assert result.returncode == 0, result.stderr
+    device, size = map(int, result.stdout.split())
+    assert device == cluster.directory.stat().st_dev and size > 0
 
 
 def test_only_a_required_cache_fails_a_job_for_lack_of_space(cluster):

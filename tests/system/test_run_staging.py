@@ -366,6 +366,16 @@ def test_tree_beyond_the_limit_on_metadata_is_not_published(start_cluster, tmp_p
     assert_unpublished(cluster)
 
 
+@mark_known_issue("a writer reserves more for attributes than a tmpfs", failure="its parent need")
+def test_clone_of_an_output_with_large_attributes_can_be_written(cluster, directory):
+    attribute_script = METADATA_SCRIPT.replace("17_000", "1900")
+    script = f"""head -c 200M /dev/zero > $0/data; {sys.executable} -c '{attribute_script}' $0"""
+    run_job(cluster, directory, "sh", "-ec", script, directory)
+    cluster.run("volume", "clone", "out", "copy")
+
+    cluster.run("run", "--volume", f"copy:{directory}", "--", "true")
+
+
 def test_reader_of_a_removed_file_does_not_delay_the_publication(cluster, directory):
     job = WaitingJob(cluster, directory)
     run_command("sh", "-ec", "echo data > file; head -c 4M /dev/zero > log", cwd=directory)
