@@ -6,10 +6,10 @@
 
 **Cause.** Each idle reader kept two connections to each replica, and renewed every 2.5 s. It reopened a closed connection at once, and answered silence with probes through proxies. The daemon also completed handshakes that their clients had given up.
 
-**Fix.** A reader's node renews for it. Idle connections close, and stay closed. A daemon drops abandoned handshakes. [The design](../design/fleet-connections.md) has the options and what remains.
+**Fix.** A reader's node renews for it. Without that, a reader renews on a single connection. Idle connections close, and stay closed. A daemon drops abandoned handshakes. [The design](../design/fleet-connections.md) has the options and what remains.
 With 750 idle readers on one machine, a replica now has about 20 sockets, and its restart causes no election.
 
-**Tests.** `NodeRenewals.*`, `NodeRenewalFaults.*`, `IdleLinks.*`, `AdmissionTest.AnswersNoHandshakeThatItsInitiatorHasAbandoned` and `test_idle_reader_keeps_a_short_ttl_through_its_node_and_through_a_pause_of_it`.
+**Tests.** `NodeRenewals.*`, `NodeRenewalFaults.*`, `DirectRenewals.*`, `IdleLinks.*`, `AdmissionTest.AnswersNoHandshakeThatItsInitiatorHasAbandoned` and `test_idle_reader_keeps_a_short_ttl_through_its_node_and_through_a_pause_of_it`.
 
 **Cost.** New frames at feature level 4. The first request after 5 idle seconds needs a handshake. On a node that has missed a revocation, an idle reader learns of it after up to 3.5 s instead of at once.
 If the node fails, a reader's own renewal has 4.8 s instead of 7 s to succeed.

@@ -19,7 +19,7 @@ Merging the renewals of a machine is simple. The fallback is the hard part, beca
 | **One delegate for each volume and credential** | Bounded by machines and credentials, whatever the cause |
 
 A delegate that simply made calls would open about 135 connections in 12 s if the replicas drop its packets: three members, two proxies for each, and three SYNs for each attempt. That is a count from the code.
-So it first probes one member at a time, which measured 15.
+A first version probed one member at a time before its call, which measured 15. It now uses the single connection of the next section.
 
 The first plan had the node hold each request until the confirmation, with registered readers. Polls that are answered at once need no waiters, no timers and no registration after a restart, for one more local message in each interval.
 A second draft counted "pending" as a sign of life. A daemon that crashes every 0.6 s gives that answer forever, so now only a confirmation or a named delegate does.
@@ -35,6 +35,18 @@ Connections that one idle job opens in a fault of 12 s, with 8 jobs on one machi
 | All replicas are paused | About 96 | 0.6 |
 | All replicas drop packets | Not recorded | 1.9 |
 
+## Readers without a node's help
+
+The upgrade from 0.4.0 itself runs at level 3. The first guess was that idle links that do not reconnect would suffice there. They did not. 750 idle readers of one volume, daemons of 0.4.0, replicas' machines that pass 2,000 packets per second, and one rolling restart:
+
+| New clients renew | Sockets at the leader | Readers' connection attempts per second | Result |
+|---|---|---|---|
+| With ordinary calls | 1,512 | About 7,000, without end | A dead node, 13 elections, a failed upgrade |
+| **On one connection, one path at a time** | 766 | 160 for 6 s, and then 0 | No election |
+
+An ordinary call probes all members after 200 ms, and each link adds a control connection and proxies. That suits a write, but a renewal has 7 s, and any other reader's renewal holds the volume too.
+It remains the last resort for a volume with a known ttl, where a lapse would cost the volume.
+
 ## Idle links
 
 A link counted its idle time in scans, and scans run only while a link awaits a frame. So a reader that renewed every 2.5 s was never idle for more than one scan, and reconnected within milliseconds.
@@ -48,11 +60,15 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 
 ## What remains
 
-- **The upgrade from 0.4.0 runs at feature level 3**, where each reader still renews by itself. New clients do not reconnect while idle, but those of 0.4.0 do.
-- **With a token for each job**, each job is its own delegate. It then opens one connection every 2 s to a silent group, and the node sends one renewal for each job.
+- **Clients of 0.4.0** still cause the storm, so the changelog has them upgraded first. Until the finalization, each new reader keeps one connection.
+- **A ttl that is known** makes readers without a node's help use ordinary calls after 5 s, which can start a storm at a slow group.
+- **With a token for each job**, each job is its own delegate. It then opens one connection every 2 to 3 s to a silent group, and the node sends one renewal for each job.
 - **A paused or dead node** makes all readers of its machine renew by themselves. So does the standby thread of a reader whose main thread is late by about 0.75 s.
 - **A job that starts while its node is silent** knows only the seeds, which are usually the root's voters.
 - **A daemon does not serve its peers before new clients.** It cannot tell them apart before the handshake, since both may hold the secret and come from one machine. That needs a mark in the first message, or a second listener.
 - **Writers** keep their own connections, and a stall still makes each probe all members, also through proxies.
+- **Requests wait behind the reports of elections.** With 1,000 attached volumes, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines, the root keeps its leader. But almost no job starts for another 10 to 12 s, and 3 to 25 fail.
+  The first guesses were the stalled clients' route lookups and their standby threads, and a run without either one was no better. The leader's sockets showed about 2.8 MB from the nodes' sessions, probably the reports of each group's lost and regained leader.
+  A node could hold back and merge such reports while its heartbeat is unanswered. That is untried, and must respect what the root infers from the order of reports.
 - The delegate is not replaced if only its own paths are broken as well as those of its node.
 - Nothing here was measured on separate machines.

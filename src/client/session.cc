@@ -136,6 +136,7 @@ void Session::start_standby_renewal(Dispatcher& dispatcher) {
 void Session::stop_renewal() {
   dispatcher_.cancel_timer(timer_id_);
   node_renewer_.reset();
+  direct_renewer_.reset();
   renewal_record_->record_end();
 }
 
@@ -153,27 +154,37 @@ void Session::handle_timer() {
   if (!check_attachment()) {
     return;
   }
-  if (may_renew_through_node()) {
-    node_renewer_ = std::make_shared<NodeRenewer>(dispatcher_, channel_, renewal_record_);
-    return node_renewer_->handle_timer();
-  }
   const Time now = dispatcher_.get_runtime().get_time();
   if (now >= renewal_time_) {
     renewal_time_ = now + grant_.get_renewal_interval();
     submit_renewal(now);
   }
-  start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
+  if (!node_renewer_) {
+    start_timer(deadline_ > now ? std::min(renewal_time_, deadline_) : renewal_time_);
+  }
 }
 
-bool Session::may_renew_through_node() const {
-  return !is_writer() && is_sealed_ && feature_level_ >= kNodeRenewalFeatureLevel &&
-         !readers_->is_polling() && !dispatcher_.get_options().local_node_addresses.empty();
+void Session::renew_sealed_volume(Time now) {
+  if (!direct_renewer_) {
+    direct_renewer_ = std::make_shared<DirectRenewer>(dispatcher_, channel_);
+  }
+  if (std::max(feature_level_, direct_renewer_->get_feature_level()) >= kNodeRenewalFeatureLevel &&
+      !dispatcher_.get_options().local_node_addresses.empty()) {
+    node_renewer_ =
+        std::make_shared<NodeRenewer>(dispatcher_, channel_, renewal_record_, direct_renewer_);
+    return node_renewer_->handle_timer();
+  }
+  direct_renewer_->start_renewals(renewal_record_->get_state().submit_time);
+  renewal_record_->record_renewal(now, *channel_);  // The standby is only for a blocked thread.
 }
 
 void Session::submit_renewal(Time now) {
   if (readers_->is_polling()) {
     renewal_record_->record_renewal(now, *channel_);
     return;
+  }
+  if (is_sealed_ && !is_writer()) {
+    return renew_sealed_volume(now);
   }
   Call call = create_renewal(grant_, channel_->get_group_clock(), now);
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {

@@ -79,7 +79,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   void update_deadline();
   void start_timer(Time time);
   void handle_timer();
-  [[nodiscard]] bool may_renew_through_node() const;
+  void renew_sealed_volume(Time now);
   void submit_renewal(Time now);
   void handle_renewal_reply(const Call& call, const Result<Reply>& reply);
   void end_attachment(const Error& error);
@@ -101,8 +101,9 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   // As of the grant or the latest renewal.
   bool is_sealed_ = grant_.sealed_index > 0;
   std::uint32_t feature_level_ = grant_.feature_level;
-  std::shared_ptr<NodeRenewer> node_renewer_;  // Replaces the timer.
-  Time deadline_ = kNever;                     // As of the last update_deadline().
+  std::shared_ptr<DirectRenewer> direct_renewer_;  // From the first renewal of a sealed volume.
+  std::shared_ptr<NodeRenewer> node_renewer_;      // Replaces the timer.
+  Time deadline_ = kNever;                         // As of the last update_deadline().
   TimerId timer_id_;
   Time renewal_time_{};             // Of the next renewal.
   std::optional<Error> end_error_;  // Why the attachment has ended.

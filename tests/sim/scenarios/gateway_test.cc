@@ -148,7 +148,7 @@ TEST_F(Gateways, AreBypassedIfTheirPathDropsLargeAnswers) {
 // Five root voters and 19 other nodes, and a job whose gateway has peers.
 class WaitingJob : public testing::Test, protected GatewayScenario {
  protected:
-  WaitingJob() : GatewayScenario({.node_count = 24}) {
+  WaitingJob() : GatewayScenario({.seed = 1U + GTEST_FLAG_GET(random_seed), .node_count = 24}) {
     EXPECT_OK(create_volume("neighbour", kMiB, gateway.get_name()));
     filter_control_messages([this](const Host& source, const Host& destination, const auto&) {
       if (&source == job.client && &destination != &gateway &&

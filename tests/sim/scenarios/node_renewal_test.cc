@@ -1,4 +1,4 @@
-// Idle readers of a sealed volume, whose node renews for them.
+// Idle readers of a sealed volume, whose node renews for them, or that renew by themselves.
 #include "sim/scenarios/node_cache_scenario.h"
 #include "wire/frame_type.h"
 
@@ -8,8 +8,10 @@ namespace {
 struct NodeRenewalScenario : NodeCacheScenario {
   static constexpr std::size_t kReaderCount = 8;
 
-  explicit NodeRenewalScenario(ClusterOptions options = {})
-      : NodeCacheScenario({}, std::move(options)) {
+  // --gtest_random_seed=N varies the seed.
+  explicit NodeRenewalScenario(std::uint32_t feature_level = kMaxFeatureLevel)
+      : NodeCacheScenario(
+            {}, {.seed = 1U + GTEST_FLAG_GET(random_seed), .feature_level = feature_level}) {
     for (SimulatedNode& any_node : cluster.get_nodes()) {
       any_node.cpu_costs = {.handshake = 2ms, .received_frame = 20us, .written_connection = 20us};
     }
@@ -259,20 +261,94 @@ INSTANTIATE_TEST_SUITE_P(
                                      RenewingNodeFault::kCutFromAllNodes),
                      testing::Values(0, 2)));
 
-TEST(NodeRenewalLevel, IsNotReachedByLevelThree) {
-  NodeRenewalScenario scenario({.feature_level = 3});
-  scenario.cluster.advance_time(5s);
-  EXPECT_EQ(scenario.forwarded_count, 0);
+// Below kNodeRenewalFeatureLevel, as during the upgrade from release 0.4.0.
+class DirectRenewals : public testing::Test, protected NodeRenewalScenario {
+ protected:
+  DirectRenewals() : NodeRenewalScenario(/*feature_level=*/3) {}
 
-  ASSERT_TRUE(scenario.cluster.poll_until(
+  // The ttl is added during the fault, so no reader knows of it.
+  void expect_short_ttl_not_to_end() {
+    // The outcome is unknown while a replica is silent, but the others have the ttl.
+    std::ignore = red.call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 1s});
+    cluster.advance_time(15s);
+    EXPECT_TRUE(std::ranges::all_of(std::span(replicas).subspan(1), [this](const auto* follower) {
+      const auto status = follower->get_status(volume_id);
+      return status && status->parameters.ttl == 1s && !status->is_retired;
+    }));
+    network.heal_partitions();
+    leader.resume_host();
+  }
+
+  SimulatedNode& leader = *replicas[0];
+};
+
+TEST_F(DirectRenewals, EndWithTheFinalization) {
+  cluster.advance_time(5s);
+  EXPECT_EQ(forwarded_count, 0);
+  EXPECT_EQ(count_remote_connections(), kReaderCount);
+
+  ASSERT_TRUE(cluster.poll_until(
       [&] {
-        const auto finalization = scenario.call_root(&RootClient::finalize_upgrade);
+        const auto finalization = call_root(&RootClient::finalize_upgrade);
         return finalization && finalization->feature_level() == kMaxFeatureLevel;
       },
       30s));
-  scenario.cluster.advance_time(15s);
+  cluster.advance_time(15s);
 
-  EXPECT_EQ(scenario.count_remote_connections(), 0);
+  EXPECT_EQ(count_remote_connections(), 0);
+}
+
+TEST_F(DirectRenewals, ReconnectOnceAfterARestartAndNotAllAtOnce) {
+  leader.crash_daemon();
+
+  cluster.advance_time(500ms);
+  EXPECT_LT(remote_connection_counts.size(), kReaderCount);
+  cluster.advance_time(10s);
+
+  EXPECT_THAT(remote_connection_counts, testing::SizeIs(kReaderCount));
+  EXPECT_THAT(remote_connection_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST_F(DirectRenewals, HaveOneConnectionToASilentGroup) {
+  std::ranges::for_each(replicas, [](SimulatedNode* replica) { replica->pause_host(); });
+
+  std::size_t max_connection_count = 0;
+  for (int step = 0; step < 120; ++step) {
+    cluster.advance_time(100ms);
+    max_connection_count = std::max(max_connection_count, count_remote_connections());
+  }
+
+  std::ranges::for_each(replicas, &SimulatedNode::resume_host);
+  EXPECT_LE(max_connection_count, kReaderCount);
+  expect_short_ttl_not_to_end();
+}
+
+TEST_F(DirectRenewals, FindTheSuccessorOfAPausedLeader) {
+  leader.pause_host();
+  expect_short_ttl_not_to_end();
+}
+
+TEST_F(DirectRenewals, FindTheSuccessorOfALostLeader) {
+  leader.replace_anchor();
+  expect_short_ttl_not_to_end();
+}
+
+TEST_F(DirectRenewals, ReachTheLeaderThroughTheOnlyReachableFollower) {
+  for (const Attachment& reader : readers) {
+    network.partition_hosts(reader.get_client(), leader);
+    network.partition_hosts(reader.get_client(), *replicas[1]);
+  }
+  expect_short_ttl_not_to_end();
+}
+
+TEST_F(DirectRenewals, EndOnceTheVolumeIsDeleted) {
+  ASSERT_OK(red.call_root(&RootClient::delete_volume, "hot"));
+  cluster.advance_time(40s);
+  remote_connection_counts.clear();
+
+  cluster.advance_time(20s);
+
+  EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
 }
 
 }  // namespace
