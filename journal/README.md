@@ -199,6 +199,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
 - [A leader that had missed `--ttl 0s` deleted its volume](bugs/removed-ttl-confirms-retirement.md)
 - [A replaced volume still acknowledged writes](bugs/replaced-volume-acknowledged-writes.md)
+- [A root leader on a very slow link keeps its leadership (open)](bugs/root-leader-on-slow-link.md)
 - [An unfinished creation failed an output](bugs/unfinished-creation-failed-an-output.md)
 - [A creation found its own volume during a rotation](bugs/creation-failed-during-rotation.md)
 - [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)

@@ -11,6 +11,13 @@
 #include "control/supported_releases.h"
 
 namespace ramvol {
+namespace {
+
+Error make_late_answer_error() {
+  return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
+}
+
+}  // namespace
 
 LeaderFinder::LeaderFinder(Runtime& runtime, RpcChannel& channel, Options options)
     : runtime_(runtime),
@@ -313,6 +320,7 @@ bool LeaderFinder::accept_leader(const Path& path, const control::Response& resp
   if (uses_gateways() && !path.proxy_address) {
     gateway_address_ = path.node_address;
   }
+  success_time_ = runtime_.get_time();
   stop_search();
   options_.handle_leader(path, response);
   return true;
@@ -454,6 +462,11 @@ Error LeaderFinder::describe_failure() const {
             fmt::format("{} nodes rejected the credential; check the secret file or the token",
                         counts.unauthenticated_count)};
   }
+  // A late request starts one search after another, and the latest may have had no time yet.
+  if (counts.answered_count == 0 && counts.refused_count == 0 &&
+      runtime_.get_time() - ControlTuning::kProbeTimeout < success_time_) {
+    return make_late_answer_error();
+  }
   if (counts.answered_count == 0) {
     return {ErrorCode::kNoQuorum,
             fmt::format("none of the {} known nodes answered ({} refused the connection; the first "
@@ -470,9 +483,7 @@ Error LeaderFinder::describe_failure() const {
 }
 
 Error LeaderFinder::describe_root_state() const {
-  return is_searching_
-             ? describe_missing_leader()
-             : Error{ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
+  return is_searching_ ? describe_missing_leader() : make_late_answer_error();
 }
 
 Error LeaderFinder::describe_missing_leader() const {

@@ -140,6 +140,7 @@ class LeaderFinder {
   std::uint64_t first_round_ = 0;  // Of the current search.
   Result<void> release_check_;     // Of the last leader that this search has found.
   Time start_time_{};
+  Time success_time_ = Time::min();  // When a search has last found the leader.
   Time overload_time_{};
   Time other_node_time_{};  // When a round next probes nodes outside the root group.
   bool is_searching_ = false;

@@ -131,6 +131,25 @@ TEST_F(Gateways, ReportARootWithoutAMajorityAsNoQuorum) {
   }
 }
 
+// The client probes again whenever its request is late, so a call can end in a search without
+// answers.
+TEST_F(Gateways, BlameTheLeaderForARequestThatOnlyItHasNotAnswered) {
+  const Caller job = add_local_client();
+  network.set_latency(50ms);
+  filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
+    return &destination == &leader && envelope.request().has_find_volume_name()
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+
+  for (int call_index = 0; call_index < 8; ++call_index) {
+    const Result<VolumeRoute> route = job.call_root(&RootClient::find_volume, "volume");
+    ASSERT_TRUE(is_error(route, ErrorCode::kNoQuorum));
+    EXPECT_THAT(route.error().message, testing::HasSubstr("did not answer in time"));
+  }
+  network.set_frame_filter({});
+}
+
 TEST_F(Gateways, AreBypassedIfTheirPathDropsLargeAnswers) {
   ASSERT_EQ(create_volumes("volume", 30, 64 * kKiB), 30);
   cluster.advance_time(1s);

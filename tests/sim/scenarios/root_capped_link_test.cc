@@ -118,6 +118,36 @@ class RootCappedLink : public testing::TestWithParam<BurstSize> {
   std::map<std::string, int> error_counts;
 };
 
+class RootOnVerySlowLink : public RootCappedLink {};
+
+// Only the leader's link is slow, so any other voter could serve these jobs at once.
+TEST_P(RootOnVerySlowLink, DISABLED_FailsNoJobOfAnotherMachine) {
+  ASSERT_OK(fleet.init_cluster());
+  for (std::size_t index = 0; index < size.nodes_per_machine; ++index) {
+    start_writer(fleet.nodes[index], 1 + index % (size.machine_count - 1));
+  }
+  links[0].set_rate(size.cap_bytes_per_second);
+  cluster.advance_time(2s);
+
+  for (std::size_t index = 0; index < size.machine_count * size.clients_per_machine; ++index) {
+    SimulatedClient& client = add_client(1 + index % (size.machine_count - 1));
+    client.post_task([this, &client, index] {
+      for (std::size_t count = 0; count < size.volumes_per_client; ++count) {
+        create_and_delete_volume(client, fmt::format("burst-{}-{}", index, count));
+      }
+    });
+  }
+  cluster.advance_time(1s);
+  std::ignore = cluster.wait_until([this] { return open_count == 0; }, 20s);
+
+  std::erase_if(error_counts, [](const auto& entry) { return entry.first.starts_with("write"); });
+  EXPECT_TRUE(open_count == 0 && error_counts.empty())
+      << fmt::format("late or failed jobs: open_count={} errors={}", open_count, error_counts);
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, RootOnVerySlowLink,
+                         testing::Values(BurstSize{6, 5, 4, 8, 5e5, false}));
+
 TEST_P(RootCappedLink, FailsNoCreationAndKillsNoNode) {
   ASSERT_OK(fleet.init_cluster());
   SimulatedClient& observer = add_client(1);

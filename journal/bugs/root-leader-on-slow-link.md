@@ -1,0 +1,17 @@
+# A root leader on a very slow link keeps its leadership (open)
+
+**Found by.** An independent tester on separate machines, where 12 of 1,613 jobs failed.
+
+**Symptom.** In the simulator, the leader's machine has a full link of 0.5 MB/s, and other machines create 192 volumes. In three of three seeds, 17 to 64 calls fail. At 0.1 MB/s an election replaces the leader, and none of 120 creations fails.
+
+**Cause.** The root's entries have priority on a full link, so they commit, and no stall is detected. The sessions and the clients' requests have no priority, and wait for retransmissions.
+
+**A failed attempt.** A handover as soon as the link counts as saturated removed the failures in two seeds, and left 40 in the third. It also hands over at 2.5 MB/s, where no job fails today and `RootCappedLink.*` requires the term to stay.
+The trigger probably needs the delay of the sessions, which the leader does not measure yet.
+
+**Test.** `test_jobs_beside_a_root_leader_on_a_very_slow_link`, which is expected to fail.
+
+## The error said that no node had answered
+
+That part is fixed. A client whose request is late starts one search after another, and each finds the leader. A call that timed out just after such a start was described from a search without results.
+It now says that the leader did not answer in time, if a search has succeeded within the last 2 s. The test is `Gateways.BlameTheLeaderForARequestThatOnlyItHasNotAnswered`.
