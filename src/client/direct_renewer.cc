@@ -12,9 +12,10 @@ namespace {
 // Three voters get their turn within one attachment, which is all the time after an outage.
 constexpr Duration kRenewalConnectTimeout = 1500ms;
 constexpr Duration kRenewalAnswerTimeout = 2500ms;
-// Before the next path, in the first round and in later ones.
+// Before the next path, in the first round and in later ones. A round with one silent voter, which
+// is tried twice, then takes at most 9 s.
 constexpr Duration kMaxFirstPathDelay = 400ms;
-constexpr Duration kMaxPathDelay = 1500ms;
+constexpr Duration kMaxPathDelay = 1s;
 constexpr std::size_t kFirstRoundFailureCount = 4;
 // A restart closes the connections of all readers at once. Each reconnects at a random time before
 // its latest renewal has this age.
