@@ -168,7 +168,13 @@ TEST_F(Gateways, AreBypassedIfTheirPathDropsLargeAnswers) {
 class WaitingJob : public testing::Test, protected GatewayScenario {
  protected:
   WaitingJob() : GatewayScenario({.seed = 1U + GTEST_FLAG_GET(random_seed), .node_count = 24}) {
-    EXPECT_OK(create_volume("neighbour", kMiB, gateway.get_name()));
+    // A client tries no peer early that is a root voter, and placement is random.
+    while (testing::Value(
+        get_voters(create_volume("neighbour", kMiB, gateway.get_name()).value().volume_id),
+        testing::Contains(testing::AnyOfArray(voters)))) {
+      EXPECT_OK(call_root(&RootClient::delete_volume, "neighbour"));
+      cluster.advance_time(2s);
+    }
     filter_control_messages([this](const Host& source, const Host& destination, const auto&) {
       if (&source == job.client && &destination != &gateway &&
           std::ranges::count(contacted_hosts, &destination) == 0) {
