@@ -9,11 +9,15 @@ The group is in the joint configuration of A, B, C and A, B, D. A and D are lost
 B and C do hold every acknowledged write between them, since each needed two of A, B and C. But that is provable only if the group never left the joint configuration. Suppose that A had committed the joint entry, and then the final one together with D. A and D could then acknowledge writes alone.
 B and C have exactly the same logs in both histories, so no rule can resume the volume in the first without losing acknowledged writes in the second. An overlap of single changes has the same pair of histories. `volume salvage` copies the most advanced survivor, and marks the copy `possibly_incomplete`, which is true.
 
+The test is `test_volume_survives_two_losses_during_a_swap`.
+
 ## The ttl of a lost volume deletes its last replica
 
 Attempt: a minimum retention of an hour for lost volumes that are not a job's private ones. That keeps the replica, and failed four scenarios of the promise that a ttl also ends a lost volume, such as `RootTest.TheTtlOfALostVolumeEndsAndFreesItsName`.
 
 The name and the quota then stay taken, so every retry of a job with that volume fails with `lost` for that hour, unless an operator acts. A ttl says that the data may be deleted that long after its last use, and it already restarts at the loss. The attempt was undone. A salvage or `volume update --ttl 0s` keeps the volume.
+
+The test is `test_ttl_keeps_the_last_replica_of_a_lost_volume`.
 
 ## Two roots after `recover-root`
 
@@ -29,7 +33,7 @@ The tests are the three cases of `test_only_one_root_serves_names`.
 ## A revoked token on a node that the root cannot reach
 
 A node that hears nothing cannot tell a revocation from silence. It can only refuse all tokens after a timeout, and then the loss of the root would end every running job of a tenant, although volumes promise to work without the root.
-Forwarding between replicas would help only where some other path exists, and a node with such a path already reaches the root through a proxy. So `token revoke` gives `unknown_outcome` and names the node.
+Forwarding between replicas would help only where some other path exists, and a node with such a path already reaches the root through a proxy. So `token revoke` gives `unknown_outcome` and names the node. The test is `test_isolated_node_refuses_a_revoked_token`.
 
 The interim token of a rotation is the documented purpose of leaving out `--revoke-tokens`.
 

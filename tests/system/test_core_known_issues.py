@@ -94,3 +94,19 @@ def test_only_one_root_serves_names(test_name):
                   failure="(flood_bytes + other_bytes) * 2 / 5")
 def test_tenants_share_a_full_link_equally():
     run_disabled_test("sim_test", "*LinkFairness.DISABLED_GivesEachTenantTwoFifths/*")
+
+
+@mark_known_issue("two losses during a swap of voters lose a volume", failure="has_leader")
+def test_volume_survives_two_losses_during_a_swap():
+    run_disabled_test("sim_test", "VoterSwap.DISABLED_SurvivesTheLossOfTheLeaderAndTheNewReplica")
+
+
+@mark_known_issue("a ttl deletes the last replica of a lost volume", failure="has_last_replica")
+def test_ttl_keeps_the_last_replica_of_a_lost_volume():
+    run_disabled_test("sim_test", "RootTest.DISABLED_TheTtlOfALostVolumeKeepsItsLastReplica")
+
+
+@mark_known_issue("a node that reaches no other one accepts a revoked token",
+                  failure="is_accepted_by(red, isolated_node)")
+def test_isolated_node_refuses_a_revoked_token():
+    run_disabled_test("sim_test", "Tokens.DISABLED_AreRevokedOnANodeThatOnlyClientsReach")

@@ -67,6 +67,17 @@ TEST(SkippedVersion, CausesAWarningAlsoIfItReturnsBeforeTheAnswer) {
   }
 }
 
+TEST(FullVersion, IsNotMarkedBeforeTheFinalization) {
+  CloneScenario scenario({.node_count = 3, .feature_level = kFullVersionFeatureLevel - 1});
+  control::MarkFullVersionRequest mark;
+  mark.set_first_key("branch");
+  mark.set_restored_key("main");
+  mark.set_version_id(get_value(scenario.publish_version("main", "version1")));
+
+  EXPECT_ERROR(scenario.call_root(&RootClient::mark_full_version, mark),
+               ErrorCode::kInvalidArgument);
+}
+
 TEST(SkippedVersion, IsReplacedOnceMostOfItsNodesAreDead) {
   CloneScenario scenario({.seed = 1, .node_count = 7});
   const VolumeId version_id = scenario.publish_version("key", "version1");
@@ -76,7 +87,7 @@ TEST(SkippedVersion, IsReplacedOnceMostOfItsNodesAreDead) {
 
   const VolumeId cold_id = scenario.publish_version("key", "cold run");
 
-  EXPECT_EQ(scenario.clone_cache({"key"}).route.layers.back().volume_id, cold_id);
+  EXPECT_EQ(scenario.clone_cache({"key"}).route.layers.at(0).volume_id, cold_id);
   std::ranges::for_each(followers, &SimulatedNode::start_daemon);
   EXPECT_TRUE(scenario.wait_for_volumes({cold_id}));
 }

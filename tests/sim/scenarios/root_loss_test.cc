@@ -113,6 +113,20 @@ TEST_F(RootTest, TheTtlOfALostVolumeEndsAndFreesItsName) {
   EXPECT_OK(create_volume("volume"));
 }
 
+// This is a known issue: it contradicts the previous test.
+TEST_F(RootTest, DISABLED_TheTtlOfALostVolumeKeepsItsLastReplica) {
+  const CreateVolumeOptions options{.name = "volume", .parameters = {1 * kMiB, /*ttl=*/20s}};
+  const VolumeId volume_id = call_root(&RootClient::create_volume, options)->volume_id;
+  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
+  voters[1]->replace_anchor();
+  voters[2]->replace_anchor();
+
+  cluster.advance_time(1min);
+
+  const bool has_last_replica = voters[0]->get_status(volume_id).has_value();
+  EXPECT_TRUE(has_last_replica);
+}
+
 TEST_F(RootTest, RemovingTwoSilentNodesMakesAVolumeLost) {
   const std::vector<SimulatedNode*> voters = get_voters(create_volume("volume")->volume_id);
   voters[0]->kill_anchor();

@@ -216,6 +216,20 @@ TEST_F(Tokens, AreRevokedOnANodeThatReturnsOrJoinsLater) {
   EXPECT_EQ(count_accepting_nodes(red), 0);
 }
 
+// This is a known issue: the node cannot tell a revocation from the root's silence.
+TEST_F(Tokens, DISABLED_AreRevokedOnANodeThatOnlyClientsReach) {
+  SimulatedNode& isolated_node = *cluster.get_followers(get_root_id()).front();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (&node != &isolated_node) {
+      network.partition_hosts(node, isolated_node);
+    }
+  }
+
+  EXPECT_ERROR(revoke_token(red), ErrorCode::kUnknownOutcome);
+
+  EXPECT_FALSE(is_accepted_by(red, isolated_node));
+}
+
 // The parameter is the number of stores after which one daemon dies.
 class RevocationCrash : public testing::TestWithParam<int>, protected TokenScenario {};
 

@@ -59,6 +59,20 @@ TEST_F(VoterSwap, WaitsForALearnerThatIsSecondsBehind) {
       1500ms));
 }
 
+// This is a known issue: the lost replicas may have left the joint configuration without the
+// others.
+TEST_F(VoterSwap, DISABLED_SurvivesTheLossOfTheLeaderAndTheNewReplica) {
+  ASSERT_OK(writer.write_bytes(0, "saved"));
+  request_replacement(node_a, 1, ReplicaId{3}, learner);
+  ASSERT_TRUE(cluster.wait_until([&] { return node_b.get_status(volume_id)->joint_version != 0; }));
+
+  node_a.kill_anchor();
+  node_d.kill_anchor();
+
+  const bool has_leader = cluster.wait_until([&] { return cluster.find_leader(volume_id); });
+  EXPECT_TRUE(has_leader);
+}
+
 TEST(DrainedVoter, StaysIfItsOnlySuccessorFails) {
   RootScenario scenario({.node_count = 4});
   SimulatedCluster& cluster = scenario.cluster;
