@@ -342,7 +342,7 @@ Result<void> MountedVolumes::check_cache_stall(const CacheRequest& request, Dura
   }
   has_cache_timed_out_ = true;
   return make_error(ErrorCode::kNoQuorum,
-                    "no read of the version's metadata has completed within {}",
+                    "no read of the version's metadata has completed within {}, so it is skipped",
                     format_duration(request.timeout));
 }
 

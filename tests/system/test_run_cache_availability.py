@@ -167,6 +167,7 @@ def test_job_whose_version_stalls_runs_on_an_empty_directory(start_cluster):
     assert (result.returncode, result.stdout, cache["published"]) == (0, b"", False), result.stderr
     assert b"key=main is an empty local directory" in result.stderr
     assert b"no read of the version's metadata has completed within 1s" in result.stderr
+    assert b"so it is skipped" in result.stderr
 
 
 def test_prefix_selects_the_latest_version_whose_publisher_could_write_the_first_key(cluster):
