@@ -87,9 +87,11 @@ def test_job_after_one_that_has_filled_the_cache_starts_empty(cluster):
 
     assert add_file("first") == (True, None)
     assert add_file("second", "size=8MiB,no-save") == (False, "main")
-    assert add_file("second") == (False, "main")
     assert add_file("second", "size=16MiB,no-save") == (True, "main")
     assert add_file("second", "size=8MiB,no-save") == (True, None)
+    # The mark does not apply to a job that publishes, which deletes its own key instead.
+    assert add_file("second") == (False, "main")
+    assert cluster.run_json("cache", "list") == []
     assert add_file("second") == (True, None)
     assert run_script(cluster, "main", "ls")[0].stdout == b"second\n"
 
