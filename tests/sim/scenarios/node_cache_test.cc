@@ -233,6 +233,8 @@ TEST_F(NodeCacheOwners, AreBypassedAtOnceAfterTheirAnchorWasKilled) {
 TEST_F(NodeCacheOwners, AreBypassedWhileTheyAnswerSlowly) {
   SimulatedNode& owner = *other_nodes[0];
   set_only_owner(*other_nodes[1], owner);
+  // Otherwise the owner may fetch through the job's node, which then has the data without the link.
+  set_only_owner(owner, owner);
   network.set_link_rate(owner, *other_nodes[1], 400e3);
 
   start_job(*other_nodes[1], red, plan);
