@@ -6,7 +6,7 @@
 
 **Cause.** A client left its gateway after 0.4 s of silence, 4 s of waiting, or one `GATEWAY_DISCONNECTED`, and then probed every voter. An idle client also refreshed its view at any node as soon as its gateway was waiting.
 
-**Fix.** The gateway reports its search, and the client stays with it. It tries other gateways one at a time, and voters last. Its wait for an answer no longer counts a stall of its own process. [The design](../design/fleet-connections.md) has the details and what remains.
+**Fix.** The gateway reports its search, and the client stays with it. It tries other gateways one at a time, and voters last. Its wait for an answer no longer counts a stall of its own process. [The design](../design/fleet-connections.md) has the details and what remains: the root keeps its leader, but a full link can still fail some jobs for up to 13 s after a stall.
 
 **Tests.** `WaitingJob.*`.
 

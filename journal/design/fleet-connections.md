@@ -31,9 +31,9 @@ Connections that one idle job opens in a fault of 12 s, with 8 jobs on one machi
 | Fault | 0.4.0 | Now |
 |---|---|---|
 | The leader restarts or is paused | Not recorded | 0 |
-| The leader drops the machine's packets | Not recorded | 0.4 |
-| All replicas are paused | About 96 | 0.6 |
-| All replicas drop packets | Not recorded | 1.9 |
+| The leader drops the machine's packets | Not recorded | 0.5 |
+| All replicas are paused | About 96 | 0.5 |
+| All replicas drop packets | Not recorded | 2.3 |
 
 ## Readers without a node's help
 
@@ -67,8 +67,9 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 - **A job that starts while its node is silent** knows only the seeds, which are usually the root's voters.
 - **A daemon does not serve its peers before new clients.** It cannot tell them apart before the handshake, since both may hold the secret and come from one machine. That needs a mark in the first message, or a second listener.
 - **Writers** keep their own connections, and a stall still makes each probe all members, also through proxies.
-- **Requests wait behind the reports of elections.** With 1,000 attached volumes, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines, the root keeps its leader. But almost no job starts for another 10 to 12 s, and 3 to 25 fail.
+- **A full link of the root leader prolongs a short stall.** With 1,000 attached volumes, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines, the root keeps its leader. But almost no job starts for another 10 to 12 s, and 3 to 25 fail. The last failure came 11 to 16 s after the start of the stall, on a heavily overloaded host.
   The first guesses were the stalled clients' route lookups and their standby threads, and a run without either one was no better. The leader's sockets showed about 2.8 MB from the nodes' sessions, probably the reports of each group's lost and regained leader.
-  A node could hold back and merge such reports while its heartbeat is unanswered. That is untried, and must respect what the root infers from the order of reports.
+  But holding those reports back while a heartbeat is unanswered for 0.5 s gained nothing in one run, and was reverted. The voters also accept 430 to 600 connections, many from writers whose volumes have a replica there.
+  Next, count the bytes of the sessions by kind of envelope, and the time that they spend in TCP's backoff. A [handover](../bugs/root-leader-on-slow-link.md) would not help here, since all voters are slow.
 - The delegate is not replaced if only its own paths are broken as well as those of its node.
 - Nothing here was measured on separate machines.
