@@ -6,8 +6,13 @@ import time
 
 import pytest
 
+from harness.files import requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
+from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
 from harness.mappings import wait_until_blocked_in
+from harness.processes import kill_processes
+from harness.waiting import assert_duration_below
 
 CALLS = {
     "stat": lambda path, descriptor: os.stat(path),
@@ -54,6 +59,27 @@ def test_killed_caller_exits_during_an_outage(cluster, writer, reader, call_name
     expected_data = b"" if call_name == "stat" else b"new"
     assert path.read_bytes() == (reader.path / "file").read_bytes() == expected_data
     assert writer.stop() == 0
+
+
+@pytest.mark.long_fault
+@requires_root
+@mark_known_issue("a mount cannot see the death of a caller outside its pid namespace",
+                  failure="the exit took")
+def test_killed_caller_of_another_pid_namespace_exits_during_an_outage(cluster):
+    cluster.create_volume("files")
+    host = cluster.use_config(cluster.config_path)
+    host.command_prefix = ["unshare", "--pid", "--kill-child=TERM"]
+    with (
+        mount_volume(host, "files", "--read-only") as reader,
+        cluster.pause_daemons(*cluster.get_replica_nodes("files")),
+    ):
+        pid = start_waiting_call(reader.path.stat)
+        try:
+            with assert_duration_below(4, "the exit"):  # Half of the call's timeout.
+                os.kill(pid, signal.SIGKILL)
+                wait_for_exit_code(pid)
+        finally:
+            kill_processes(reader.get_processes())
 
 
 @pytest.mark.parametrize("call_name, mount_options", [

@@ -10,13 +10,15 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.files import MIB, read_mapping, requires_root
+from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.guest import scale_count
 from harness.known_issues import mark_known_issue
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
 from harness.waiting import FAILOVER_SECONDS, wait_until
-from test_file_page_cache import send_file
+from test_file_page_cache import map_file, send_file
+from test_file_reader_outages import PAGE_BYTES, evict_first_page, start_load
 from test_file_reader_reads import TORN_READ_SOURCE, overwrite_repeatedly
 from test_file_registration import overwrite_file
 
@@ -40,6 +42,25 @@ def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
         time.sleep(FAILOVER_SECONDS)
         with contextlib.suppress(OSError):
             assert read_mapping(mapping) == b"new"
+
+
+@mark_known_issue("during a pause, the watchdog's drop stops at a page on which a fault waits",
+                  failure="the second page was old")
+def test_paused_reader_drops_the_pages_behind_a_waiting_fault(writer, reader):
+    def check_second_page():
+        assert mapping[PAGE_BYTES:] == b"new"
+
+    (writer.path / "file").write_bytes(bytes(PAGE_BYTES) + b"old")
+    with open(reader.path / "file", "rb") as file, map_file(file) as mapping:
+        read_mapping(mapping)
+        with pause_processes([reader.process]):
+            evict_first_page(file, mapping)
+            first_pid = start_load(mapping, 0, bytes(1))
+            overwrite_file(writer.path / "file", bytes(PAGE_BYTES) + b"new")
+            second_pid = fork_call(check_second_page)
+            time.sleep(0.2)  # A correct load blocks until the mount continues.
+        assert wait_for_exit_code(first_pid) == 0
+        assert wait_for_exit_code(second_pid) == 0, "the second page was old"
 
 
 @mark_known_issue("until a write is acknowledged, sendfile can use an older size than a read has")

@@ -23,7 +23,9 @@ from harness.front_ends import mount_volume
 from harness.mappings import PAGE_FAULT_WAIT, wait_until_blocked_in
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes, read_thread_files, wait_for_exit
-from harness.system_calls import AT_EMPTY_PATH, AT_STATX_DONT_SYNC, LIBC, check_result
+from harness.system_calls import (
+    AT_EMPTY_PATH, AT_STATX_DONT_SYNC, LIBC, check_result, close_on_exit
+)
 from harness.waiting import (
     FAILOVER_SECONDS, assert_duration_below, repeat_in_background, wait_until
 )
@@ -320,6 +322,34 @@ def test_killed_fstat_keeps_no_unlinked_file(cluster):
         os.statvfs(reader.path)
         (writer.path / "rotated").unlink()
         (writer.path / "new").write_bytes(bytes(10 * MIB))
+
+
+@pytest.mark.timed
+def test_caller_that_is_killed_in_an_open_exits_during_an_outage(cluster, writer, reader):
+    """The status of the file arrives just before the outage, in which its registration waits."""
+
+    def open_file():
+        os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+
+    (writer.path / "file").write_bytes(b"old")
+    node_names = cluster.get_replica_nodes("files")
+    with close_on_exit(os.open(reader.path / "file", os.O_PATH)) as descriptor:
+        time.sleep(0.2)  # The mount no longer expects an open after that lookup.
+        with contextlib.ExitStack() as outage:
+            with contextlib.ExitStack() as reader_pause:
+                with cluster.pause_daemons(*node_names):
+                    pid = start_blocked_call(open_file)
+                    time.sleep(0.1)  # The mount sends the confirmation.
+                    reader_pause.enter_context(pause_processes([reader.process]))
+                time.sleep(LEASE_SECONDS)
+                outage.enter_context(cluster.pause_daemons(*node_names))
+            time.sleep(0.3)
+            with assert_duration_below(4, "the exit"):  # Half of the call's timeout.
+                os.kill(pid, signal.SIGKILL)
+                wait_for_exit_code(pid)
+    overwrite_file(writer.path / "file", b"new")
+    assert (reader.path / "file").read_bytes() == b"new"
+    assert reader.stop() == 0
 
 
 def test_new_last_page_is_readable_right_after_a_truncation(writer, reader):

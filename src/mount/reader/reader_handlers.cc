@@ -90,9 +90,14 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     get_updater(request).look_up_entry(entry, reply, /*may_wait=*/!is_probe);
     return;
   }
-  request.get_file_system().confirm_tree(request.make_callback([=](FuseRequest, const FileTree*) {
-    get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true);
-  }));
+  KillableRequests& requests = get_reader(request).killable_requests;
+  request.get_file_system().confirm_tree(
+      [=, &requests, id = requests.add_request(request)](const FileResult<const FileTree*>& tree) {
+        if (requests.remove_request(id)) {
+          tree ? get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true)
+               : request.reply_error(tree.error());
+        }
+      });
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) {
@@ -157,8 +162,14 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     reply_path_error(request, ESTALE);
     return;
   }
-  get_updater(request).open_file(inode_id, [=](int error) {
-    if (error == 0) {
+  ReaderMount& mount = get_reader(request);
+  const auto id = mount.killable_requests.add_request(request);
+  mount.inode_updater->open_file(inode_id, [=, &mount](int error) {
+    if (!mount.killable_requests.remove_request(id)) {
+      if (error == 0) {
+        mount.inode_updater->release_file(inode_id);
+      }
+    } else if (error == 0) {
       fuse_reply_open(handle, &reply);
     } else {
       reply_path_error(request, error);
