@@ -56,4 +56,6 @@ It does not show the sender of a signal before that exit. The usual foreign one 
 The first version failed 8 of 16 series of 25 jobs that killed a server and exited at once, on a loaded machine. The supervisor had looked while a handler had restored the default action but not yet raised the signal, or had missed a process that was being adopted.
 The first state leaves no trace, so a death within 50 ms of the process's own time counts as the command's doing. The search for descendants now repeats.
 
+The supervisor now also describes each descendant before it sends SIGTERM. With 41 of them on an emulated CPU, that pass exceeded the 0.5 s for which `run` handled no request, and a cache was lost. `run` now waits for up to 5 s.
+
 A wrong guess: after a pause of the supervisor, a signal at first counted only for a process that had changed the output. The test's writer had only inherited its descriptor, and was published. Every such signal now counts.

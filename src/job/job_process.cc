@@ -13,8 +13,9 @@ namespace {
 
 using MessageType = JobMessage::Type;
 
-// The supervisor reads /proc, which can wait for a process that waits for a mount.
-constexpr Duration kTerminationTimeout = 500ms;
+// The supervisor reads /proc, which can wait for a process that waits for a mount. On a slow
+// machine it needs seconds for dozens of processes, and a timeout can cost the job its output.
+constexpr Duration kTerminationTimeout = 5s;
 
 }  // namespace
 

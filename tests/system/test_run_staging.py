@@ -16,7 +16,7 @@ import pytest
 from harness import sample_tree
 from harness.files import MIB, assert_errno, requires_staging
 from harness.front_ends import is_mounted, mount_volume
-from harness.guest import requires_guest
+from harness.guest import requires_guest, requires_native_speed
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes, list_process_tree, pause_processes
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
@@ -357,6 +357,7 @@ for index in range(17_000):
 """
 
 
+@requires_native_speed
 def test_tree_beyond_the_limit_on_metadata_is_not_published(start_cluster, tmp_path):
     cluster = start_cluster(3, "3GiB")
     command = (sys.executable, "-c", METADATA_SCRIPT, tmp_path)
@@ -367,6 +368,7 @@ def test_tree_beyond_the_limit_on_metadata_is_not_published(start_cluster, tmp_p
 
 
 @mark_known_issue("a writer reserves more for attributes than a tmpfs", failure="its parent need")
+@requires_native_speed
 def test_clone_of_an_output_with_large_attributes_can_be_written(cluster, directory):
     attribute_script = METADATA_SCRIPT.replace("17_000", "1900")
     script = f"""head -c 200M /dev/zero > $0/data; {sys.executable} -c '{attribute_script}' $0"""
