@@ -40,6 +40,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A killed `fstat` kept an unlinked file until the unmount](bugs/killed-fstat-kept-unlinked-file.md)
 - [Three faults in the leader's tables of readers](bugs/leads-of-reader-leases.md)
 - [Faults of readers that stay open](bugs/open-faults-of-readers.md)
+- [`lseek` on a reader could return a raised size (open for a starved caller)](bugs/lseek-returned-raised-size.md)
 - [A split read was torn while its thread waited for a CPU](bugs/split-read-of-a-runnable-thread.md)
 - [A reader's kernel got its true size back before the reader had a lease](bugs/size-updated-without-a-lease.md)
 - [Reading a whole cache, and 64 starts on one machine](measurements/cache-speed.md)

@@ -352,6 +352,29 @@ def test_caller_that_is_killed_in_an_open_exits_during_an_outage(cluster, writer
     assert reader.stop() == 0
 
 
+@pytest.mark.timed
+def test_lseek_is_not_answered_just_before_its_size_is_raised(cluster, writer):
+    """The call reads the kernel's size only after the reply, once its thread gets a CPU."""
+
+    def seek_to_end():
+        assert os.lseek(file.fileno(), 0, os.SEEK_END) == 4
+
+    (writer.path / "file").write_bytes(b"data")
+    node_names = cluster.get_replica_nodes("files")
+    with (
+        mount_volume(cluster, "files", "--read-only", "--lease-reads") as reader,
+        open(reader.path / "file", "rb") as file,
+    ):
+        time.sleep(0.3)  # The mount gets its lease.
+        seek_to_end()
+        with cluster.pause_daemons(*node_names):
+            time.sleep(0.85)
+            pid = fork_call(seek_to_end)
+            wait_until(lambda: read_kernel_size(file) > 4, "the size was raised")
+            assert os.waitpid(pid, os.WNOHANG) == (0, 0)
+        assert wait_for_exit_code(pid) == 0
+
+
 def test_new_last_page_is_readable_right_after_a_truncation(writer, reader):
     with open(writer.path / "file", "wb", buffering=0) as output:
         output.write(b"x" * 32 * PAGE_BYTES)

@@ -50,8 +50,8 @@ Result<DeviceClone> DeviceClone::create(int fuse_descriptor) {
 }
 
 // Fails only if the kernel has dropped the inode or the mount.
-void DeviceClone::drop_pages(const Extent& range) const {
-  invalidate_inode(descriptor_.get(), range.stream_id, static_cast<std::int64_t>(range.offset),
+void DeviceClone::drop_pages(int descriptor, const Extent& range) {
+  invalidate_inode(descriptor, range.stream_id, static_cast<std::int64_t>(range.offset),
                    static_cast<std::int64_t>(range.length));
 }
 

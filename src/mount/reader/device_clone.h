@@ -21,8 +21,10 @@ class DeviceClone {
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
-  // Drops the pages that `range` touches, in ascending order, and waits for the lock of each.
-  void drop_pages(const Extent& range) const;
+  // Drops the pages that `range` touches, in ascending order, and waits for the lock of each. The
+  // second is for a HelperThread that has a copy of the descriptor.
+  void drop_pages(const Extent& range) const { drop_pages(descriptor_.get(), range); }
+  static void drop_pages(int descriptor, const Extent& range);
   // Raises the kernel's size of the file to `size`, and voids the attributes of the replies to
   // earlier requests. `size` must exceed kMaxFileBytes - 1, so that no read has locked its last
   // page. Returns false if the kernel does not have the inode.

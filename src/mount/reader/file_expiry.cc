@@ -10,6 +10,8 @@ constexpr Duration kMinExpiryDelay = 100ms;
 // For an lseek() whose FUSE_GETATTR was answered just before an expiry, and which has yet to read
 // the size.
 constexpr Duration kSizeRaiseDelay = 200ms;
+// Such a request is answered at least this long before an expiry, unless a new lease is shorter.
+constexpr Duration kSeekMargin = 500ms;
 // From the start of an expiry to the time at which the writer stops waiting for this reader.
 constexpr Duration kLeaseObserverDelay = kReaderLeaseDuration - kReaderPageTimeout;
 
@@ -33,7 +35,7 @@ void FileExpiry::check_expiry() {
 // No size has been sent since `due_time`, however long the mount has been paused.
 void FileExpiry::start_expiry(Time due_time) {
   expiry_time_ = kNever;
-  raise_time_ = expiring_ids_.empty() ? due_time + kSizeRaiseDelay : raise_time_;
+  raise_time_ = std::max(raise_time_, expiring_ids_.empty() ? due_time + kSizeRaiseDelay : Time());
   for (const InodeId inode_id : view_.list_open_files()) {
     if (!is_expiring(inode_id) && view_.begin_expiry(inode_id)) {
       expiring_ids_.insert(inode_id);
@@ -64,7 +66,13 @@ void FileExpiry::record_size(InodeId inode_id) {
   if (view_.has_inode(inode_id)) {
     watchdog_.get_file_table().set_size(inode_id, view_.get_status(inode_id).size);
   }
-  schedule_expiry();
+}
+
+bool FileExpiry::is_expiry_near() const { return expiry_time_ < get_time() + kSeekMargin; }
+
+// An expiry that has begun can have only other files, whose raise must not be delayed.
+void FileExpiry::record_seek() {
+  raise_time_ = expiring_ids_.empty() ? get_time() + kSizeRaiseDelay : raise_time_;
 }
 
 void FileExpiry::record_partial_page(InodeId inode_id) {

@@ -42,6 +42,10 @@ class FileExpiry {
   void schedule_size_expiry();
   // Call it when the kernel has the recorded size of an open file.
   void record_size(InodeId inode_id);
+  // lseek() reads the kernel's size only once its thread runs again, and would return a raised one.
+  // So its request needs a new lease while the first returns true. The second follows its reply.
+  [[nodiscard]] bool is_expiry_near() const;
+  void record_seek();
   // Call it before a short reply. A larger size would expose the zeros with which it is padded.
   void record_partial_page(InodeId inode_id);
   // Call it when the kernel can have no such page of the file.

@@ -112,6 +112,21 @@ void InodeUpdater::synchronize_inode(pid_t thread_id, InodeId inode_id,
   }
 }
 
+void InodeUpdater::synchronize_seek(pid_t thread_id, InodeId inode_id,
+                                    const FileCallback<FileStatus>& callback) {
+  const auto reply = [=, this](const FileResult<FileStatus>& status) {
+    callback(status);
+    expiry_.record_seek();
+  };
+  if (!expiry_.is_expiry_near() || has_timed_out(inode_id)) {
+    synchronize_inode(thread_id, inode_id, reply);
+    return;
+  }
+  reader_session_.confirm_by_poll([=, this](const FileResult<const FileTree*>& tree) {
+    synchronize_tree_inode(inode_id, tree, reply);
+  });
+}
+
 // While a probe has changed the mode of a directory, the kernel could discard the reply and use
 // that. So the reply then follows the probe's update.
 void InodeUpdater::synchronize_tree_inode(InodeId inode_id, const FileResult<const FileTree*>& tree,
@@ -248,6 +263,7 @@ void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& c
     } else {
       ++open_count_;
       expiry_.record_size(inode_id);
+      expiry_.schedule_expiry();
     }
     callback(error);
     loop_.request_poll();
@@ -385,9 +401,11 @@ void InodeUpdater::apply_statuses() {
 }
 
 void InodeUpdater::end_update(int error) {
+  expiry_.check_expiry();
   const bool has_succeeded = view_.end_update(update_, /*has_succeeded=*/error == 0);
   if (view_.is_open(update_.status.inode_id) && !view_.is_size_expired(update_.status.inode_id)) {
     expiry_.record_size(update_.status.inode_id);
+    expiry_.schedule_size_expiry();
   }
   resume_lookups();
   if (has_succeeded) {

@@ -36,6 +36,9 @@ class InodeUpdater {
 
   // Calls `callback` with a confirmed status, once the kernel has that status or a later one.
   void synchronize_inode(pid_t thread_id, InodeId inode_id, FileCallback<FileStatus> callback);
+  // The same for an lseek() to the end of a file.
+  void synchronize_seek(pid_t thread_id, InodeId inode_id,
+                        const FileCallback<FileStatus>& callback);
 
   // Calls `callback` once the kernel has the inode as in the known tree, or in a later one.
   void update_inode(InodeId inode_id, FileCallback<FileStatus> callback);

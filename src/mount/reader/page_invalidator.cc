@@ -1,5 +1,7 @@
 #include "mount/reader/page_invalidator.h"
 
+#include <sys/socket.h>
+
 #include "os/thread_status.h"
 
 namespace ramvol {
@@ -10,6 +12,7 @@ constexpr std::uint64_t kMaxInvalidatedPagesPerBatch = 4096;
 constexpr std::size_t kKeptInvalidatorThreadCount = 2;
 // Well within the time from the start of an expiry to the end of the lease.
 constexpr Duration kMaxStarvationDuration = 100ms;
+constexpr Duration kDeviceRetryDelay = 1ms;
 
 bool has_overlap(std::span<const Extent> ranges, const Extent& range) {
   return std::ranges::any_of(ranges, [&](const Extent& other) {
@@ -40,14 +43,23 @@ Result<std::unique_ptr<PageInvalidator>> PageInvalidator::create(EventLoop& loop
 }
 
 PageInvalidator::Worker* PageInvalidator::start_worker() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data()) != 0) {
+    return nullptr;
+  }
+  FileDescriptor socket(ends[0]);
+  const FileDescriptor thread_socket(ends[1]);
   FileResult<std::unique_ptr<HelperThread>> thread =
-      HelperThread::start(loop_, {device_.get_descriptor(), watchdog_descriptor_});
+      HelperThread::start(loop_, {ends[1], watchdog_descriptor_});
   if (!thread) {
     errno = thread.error();
     return nullptr;
   }
-  workers_.emplace_back().thread = std::move(*thread);
-  return &workers_.back();
+  Worker& worker = workers_.emplace_back();
+  worker.socket = std::move(socket);
+  worker.thread_socket = ends[1];
+  worker.thread = std::move(*thread);
+  return &worker;
 }
 
 void PageInvalidator::remove_pages(const Extent& range) {
@@ -128,15 +140,26 @@ void PageInvalidator::start_batch() {
     pages.remove_range({range.first, range.first + count});
     free_count -= count;
   }
+  ThreadDescriptor::send_copy(worker->socket.get(), device_.get_descriptor());
   worker->thread->submit_task(
-      [this, worker] {
+      [worker] {
+        const FileResult<ThreadDescriptor> device =
+            ThreadDescriptor::adopt(ThreadDescriptor::receive_copy(worker->thread_socket));
+        if (!device) {  // The user has too many descriptors in flight.
+          std::this_thread::sleep_for(kDeviceRetryDelay);
+          return EAGAIN;
+        }
         for (std::size_t index = 0; (index = worker->next_index++) < worker->batch.size();) {
-          device_.drop_pages(worker->batch[index]);
+          DeviceClone::drop_pages(device->get(), worker->batch[index]);
         }
         return 0;
       },
-      [this, worker](int /*error*/) {
-        active_worker_ = active_worker_ == worker ? nullptr : active_worker_;
+      [this, worker](int error) {
+        if (active_worker_ == worker && error != 0) {
+          cancel_batch();
+        } else if (active_worker_ == worker) {
+          active_worker_ = nullptr;
+        }
       });
 }
 

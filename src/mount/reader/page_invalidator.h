@@ -58,6 +58,9 @@ class PageInvalidator {
   struct Worker {
     std::vector<Extent> batch;                // Constant while the thread uses it.
     std::atomic<std::size_t> next_index = 0;  // Of the range after the one that is being dropped.
+    // Passes the DeviceClone for each batch. In an idle thread, it would outlast a crash.
+    FileDescriptor socket;
+    int thread_socket = -1;  // The other end, in the table of the thread.
     std::unique_ptr<HelperThread> thread;
   };
 

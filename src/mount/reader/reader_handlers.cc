@@ -107,14 +107,17 @@ void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, std::uint64_t count) 
   fuse_reply_none(handle);
 }
 
-void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* /*file_info*/) {
+// Of the calls on a file with direct_io, only lseek() sends its handle.
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const auto reply = [=](const FileResult<FileStatus>& status) {
     status ? request.reply_status(*status) : reply_walk_error(request, inode_id, status.error());
   };
   get_view(request).record_walk(request.get_thread_id());
   get_walks(request).record_status_request(request.get_thread_id());
-  get_updater(request).synchronize_inode(request.get_thread_id(), inode_id, reply);
+  file_info != nullptr
+      ? get_updater(request).synchronize_seek(request.get_thread_id(), inode_id, reply)
+      : get_updater(request).synchronize_inode(request.get_thread_id(), inode_id, reply);
 }
 
 void handle_link_read(fuse_req_t handle, fuse_ino_t inode_id) {
