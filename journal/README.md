@@ -196,6 +196,11 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An import gave a file's group the permissions of its ACL mask](bugs/import-widened-acl.md)
 - [`tar` accepted the stream of a killed export](bugs/killed-export-was-valid.md)
 - [An export changed names that are not UTF-8](bugs/export-changed-names.md)
+- [A replaced secret gave the advice to recover the root](bugs/old-secret-advised-recovery.md)
+- [The audit log named the wrong action or tenant](bugs/audit-named-the-wrong-subject.md)
+- [A monitor reported a new cluster as lost](bugs/monitor-kept-the-old-cluster.md)
+- [The monitor named tenants to any machine](bugs/monitor-named-tenants.md)
+- [An error showed a misplaced cluster secret](bugs/errors-showed-the-secret.md)
 - [Leads on the operator's commands and caches](bugs/leads-of-the-root.md)
 - [An output with a generated name crashed the root, or outlived a read-only token](bugs/generated-names-from-clients.md)
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)

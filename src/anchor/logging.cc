@@ -29,7 +29,8 @@ class NonblockingSink final : public spdlog::sinks::base_sink<std::mutex> {
   bool write_line(const spdlog::details::log_msg& message) {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    return write_stderr_nonblocking({line.data(), line.size()}) == line.size();
+    const std::string text = redact_tokens(fmt::to_string(line));
+    return write_stderr_nonblocking(text) == text.size();
   }
 
   std::uint64_t dropped_count_ = 0;

@@ -64,6 +64,26 @@ std::string redact_tokens(std::string text) {
   return text;
 }
 
+// A secret has 64 digits, but a damaged one is as revealing. A digest in a name, as in "deps-HEX",
+// stays. Of any other digest, enough remains to recognize it.
+std::string redact_credentials(std::string text) {
+  constexpr std::size_t kMinRedactedLength = 48;
+  constexpr std::size_t kKeptLength = 6;
+  constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
+  text = redact_tokens(std::move(text));
+  for (std::size_t start = 0; (start = text.find_first_of(kHexDigits, start)) < text.size();) {
+    const std::size_t length =
+        std::min(text.find_first_not_of(kHexDigits, start), text.size()) - start;
+    const bool is_name_suffix = start >= 2 && text[start - 1] == '-' &&
+                                std::isalnum(static_cast<unsigned char>(text[start - 2])) != 0;
+    if (length >= kMinRedactedLength && !is_name_suffix) {
+      text.replace(start + kKeptLength, length - kKeptLength, "<redacted>");
+    }
+    start = text.find_first_not_of(kHexDigits, start);
+  }
+  return text;
+}
+
 std::string_view get_error_name(ErrorCode code) { return get_traits(code).name; }
 
 Result<void> combine_results(const Result<void>& first, const Result<void>& second) {
@@ -78,7 +98,7 @@ int get_exit_code(ErrorCode code) { return get_traits(code).exit_code; }
 int get_errno(ErrorCode code) { return get_traits(code).errno_value; }
 
 std::string format_error(const Error& error) {
-  return fmt::format("{}: {}", get_error_name(error.code), redact_tokens(error.message));
+  return fmt::format("{}: {}", get_error_name(error.code), redact_credentials(error.message));
 }
 
 int report_error(const Error& error) {

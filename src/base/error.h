@@ -11,16 +11,18 @@ namespace ramvol {
 
 inline constexpr const char* kTokenPrefix = "ramvol1_";
 
-// Shortens each token in `text`. An error that repeats its input would otherwise put a misplaced
-// one into a job's log.
+// Shortens each token in `text`.
 std::string redact_tokens(std::string text);
+// Also shortens what may be a cluster secret. An error that repeats its input would otherwise put a
+// misplaced credential into a job's log.
+std::string redact_credentials(std::string text);
 
 template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_error(ErrorCode code,
                                                fmt::format_string<Arguments...> format,
                                                Arguments&&... arguments) {
   return tl::unexpected(
-      Error{code, redact_tokens(fmt::format(format, std::forward<Arguments>(arguments)...))});
+      Error{code, redact_credentials(fmt::format(format, std::forward<Arguments>(arguments)...))});
 }
 
 // Returns kSystem with the message "<operation>: <strerror(errno)>".

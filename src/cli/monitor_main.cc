@@ -8,6 +8,7 @@
 #include "cli/summary_json.h"
 #include "monitor/http_server.h"
 #include "monitor/metrics.h"
+#include "net/socket.h"
 
 namespace ramvol {
 namespace {
@@ -17,9 +18,23 @@ struct MonitorOptions {
   Duration poll_interval = 2s;
 };
 
-Result<ClusterSample> poll_cluster(ClusterClient& client) {
+// The totals remain.
+void remove_tenant_names(control::ClusterStatus& status) {
+  status.clear_unhealthy_volumes();
+  status.clear_nearly_full_volumes();
+  if (status.has_tenants()) {
+    status.mutable_tenants()->clear_largest_tenants();
+    status.mutable_tenants()->clear_largest_keys();
+  }
+}
+
+// Any machine that reaches `listen_address` can read the sample.
+Result<ClusterSample> poll_cluster(ClusterClient& client, const Address& listen_address) {
   auto status = client.get_status();
   RAMVOL_RETURN_IF_ERROR(status);
+  if (!net::is_loopback(listen_address)) {
+    remove_tenant_names(*status);
+  }
   auto nodes = client.call_root<std::vector<control::NodeSummary>>(&RootClient::list_node_counters);
   RAMVOL_RETURN_IF_ERROR(nodes);
   return ClusterSample{std::move(*status), std::move(*nodes)};
@@ -54,7 +69,7 @@ Result<void> run_monitor(CommandContext& context, const MonitorOptions& options)
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
   // The root group may be down at the start, but a wrong credential will not correct itself.
-  const Result<ClusterSample> first_sample = poll_cluster(*client);
+  const Result<ClusterSample> first_sample = poll_cluster(*client, *address);
   if (!first_sample && first_sample.error().code == ErrorCode::kPermissionDenied) {
     return tl::unexpected(first_sample.error());
   }
@@ -65,7 +80,18 @@ Result<void> run_monitor(CommandContext& context, const MonitorOptions& options)
   std::fflush(stdout);
   while (true) {
     client->run_for(options.poll_interval);
-    (*server)->publish_snapshot(create_snapshot(poll_cluster(*client)));
+    const Result<ClusterSample> sample = poll_cluster(*client, *address);
+    (*server)->publish_snapshot(create_snapshot(sample));
+    // A client never leaves its cluster, but the seeds may have formed a new one.
+    if (!sample) {
+      auto new_client = ClusterClient::open(context);
+      const Result<ClusterSample> new_sample =
+          new_client ? poll_cluster(*new_client, *address) : sample;
+      if (new_sample) {
+        client = std::move(new_client);
+        (*server)->publish_snapshot(create_snapshot(new_sample));
+      }
+    }
   }
 }
 

@@ -454,13 +454,17 @@ Error LeaderFinder::describe_failure() const {
   if (!release_check_) {
     return release_check_.error();
   }
-  if (is_awaiting_gateway() && gateway_search_) {
-    return decode_error(gateway_search_->failure());
-  }
-  if (counts.answered_count == 0 && counts.unauthenticated_count > 0) {
+  // A node that has missed a rotation, or has started with the old secret, still answers.
+  const bool has_gateway_failure = is_awaiting_gateway() && gateway_search_;
+  if (counts.unauthenticated_count > 0 &&
+      ((counts.answered_count == 0 && !has_gateway_failure) || view_.cluster_id().empty() ||
+       is_rejected_by_root_majority())) {
     return {ErrorCode::kPermissionDenied,
             fmt::format("{} nodes rejected the credential; check the secret file or the token",
                         counts.unauthenticated_count)};
+  }
+  if (has_gateway_failure) {
+    return decode_error(gateway_search_->failure());
   }
   // A late request starts one search after another, and the latest may have had no time yet.
   if (counts.answered_count == 0 && counts.refused_count == 0 &&
@@ -486,7 +490,19 @@ Error LeaderFinder::describe_root_state() const {
   return is_searching_ ? describe_missing_leader() : make_late_answer_error();
 }
 
+bool LeaderFinder::is_rejected_by_root_majority() const {
+  return decode_configuration(view_.configuration()).has_quorum([this](const Member& member) {
+    const Candidate* candidate = find_result(member.address);
+    return candidate != nullptr && candidate->failure == RpcFailure::kUnauthenticated;
+  });
+}
+
 Error LeaderFinder::describe_missing_leader() const {
+  if (is_rejected_by_root_majority()) {
+    return {ErrorCode::kNoQuorum,
+            "the root voters reject the secret of the node that answered; check the secret files "
+            "of this client and that node"};
+  }
   const auto is_replaced = [this](const Member& member) {
     const Candidate* candidate = find_result(member.address);
     return candidate != nullptr && !candidate->failure && candidate->incarnation != Incarnation{} &&

@@ -111,6 +111,7 @@ class LeaderFinder {
   // Returns null unless `address` has answered or failed during the current search.
   [[nodiscard]] const Candidate* find_result(const Address& address) const;
   [[nodiscard]] ProbeCounts count_results() const;
+  [[nodiscard]] bool is_rejected_by_root_majority() const;
   // For a search in which nodes of the cluster have answered. Names the state of each root voter.
   [[nodiscard]] Error describe_missing_leader() const;
 

@@ -199,6 +199,13 @@ Result<void> validate_upgrade_request(const control::StartUpgradeRequest& reques
                       "daemon_path=\"{}\" is not an absolute path of at most {} bytes",
                       absl::CHexEscape(path.substr(0, kMaxDaemonPathLength)), kMaxDaemonPathLength);
   }
+  // The path is stored, logged and shown by the monitor. A directory may be named after a digest.
+  if (const std::string name = path.substr(path.rfind('/'));
+      redact_tokens(path) != path || redact_credentials(name) != name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "daemon_path=\"{}\" looks like a token or a secret; give the path of ramvold",
+                      absl::CHexEscape(path));
+  }
   if (!std::isfinite(request.nodes_per_second()) || request.nodes_per_second() < kMinUpgradeRate) {
     return make_error(ErrorCode::kInvalidArgument,
                       "nodes_per_second={} is not a finite number of at least {}",

@@ -12,7 +12,7 @@ import pytest
 from harness.files import MIB
 from harness.front_ends import export_volume, export_with_nbdkit, get_nbdkit_command
 from harness.processes import kill_processes
-from harness.programs import assert_error, run_command
+from harness.programs import RAMVOL_ANCHOR, assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, wait_until
 from test_nbd import PLUGIN_PATH
 
@@ -122,9 +122,17 @@ def test_misplaced_credential_is_not_printed(cluster):
     token, secret = cluster.create_token("disk"), (cluster.directory / "secret").read_text().strip()
     seeds = 'seeds = ["127.0.0.1:1"]'
     commands = [("status", "--config", token), ("status", token), ("read", token)]
+    commands += [("status", "--config", secret), ("status", f"--secret={secret}"), (secret,),
+                 ("cluster", "rotate-secret", "--new-secret-file", secret[:-1]),
+                 ("cluster", "upgrade", "--detach", "--daemon", token),
+                 ("cluster", "upgrade", "--detach", "--daemon", secret)]
     for text in (
         f'{seeds}\nsecret_file = "{token}"',
         f'{seeds}\nsecret_file = "{secret}"',
+        f'{seeds}\nsecret_file = "{secret} "',
+        f'{seeds}\nsecret_file = "0x{secret}"',
+        f'seeds = ["{secret}"]',
+        f"{secret} = 1",
         f'seeds = ["{token}"]',
         f'tls = "{token}"',
         f"{token} = 1",
@@ -134,4 +142,14 @@ def test_misplaced_credential_is_not_printed(cluster):
         commands.append(("status", "--config", config_path))
     for command in commands:
         message = assert_error(cluster.run(*command, check=False), "invalid_argument")
-        assert token[8:40] not in message and secret not in message
+        assert token[8:40] not in message and secret[8:40] not in message
+    result = run_command(RAMVOL_ANCHOR, "--secret", secret, check=False)
+    assert secret[8:40] not in assert_error(result, "invalid_argument")
+
+
+def test_token_as_a_name_is_not_logged_and_a_digest_in_a_key_is_printed(cluster):
+    name, key = "ramvol1_" + "x" * 40, "deps-" + "ab" * 32
+    cluster.create_volume(name)
+    logs = "".join(path.read_text() for path in cluster.directory.glob("node-*.log"))
+    assert "ramvol1_<redacted>" in logs and name not in logs
+    assert key in assert_error(cluster.run("cache", "export", key, check=False), "not_found")

@@ -14,7 +14,9 @@ import pytest
 from harness.front_ends import export_volume
 from harness.monitor import Monitor
 from harness.processes import pause_processes
-from harness.programs import BUILD_DIRECTORY, RAMVOLD, REPOSITORY_DIRECTORY, run_command
+from harness.programs import (
+    BUILD_DIRECTORY, RAMVOL_ANCHOR, RAMVOLD, REPOSITORY_DIRECTORY, run_command,
+)
 from harness.waiting import wait_until
 
 ALERT_RULES = REPOSITORY_DIRECTORY / "packaging" / "alerts.yml"
@@ -156,6 +158,23 @@ def test_readiness_follows_the_root_group_and_each_node(start_cluster):
         assert status == 503 and reason.startswith("no_quorum")
         assert monitor.send_request("/healthz") == (200, "ok\n")
     wait_until(lambda: monitor.send_request("/readyz")[0] == 200, "the root was back")
+
+
+def test_monitor_follows_its_seeds_into_a_new_cluster(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    monitor = Monitor(cluster)
+    nodes = cluster.list_nodes()
+    cluster.kill_anchors(*cluster.anchors)
+    wait_until(lambda: monitor.send_request("/readyz")[0] == 503, "the root was down")
+
+    for node in nodes:
+        _, log_path = cluster.spawn(
+            *("--secret-file", cluster.directory / "secret", "--name", f"new-{node['name']}"),
+            *("--listen", node["address"], "--segment-size", "256MiB"), program=RAMVOL_ANCHOR)
+        wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")
+    cluster.run("cluster", "init")
+
+    wait_until(lambda: monitor.send_request("/readyz?node=new-node-0")[0] == 200, "it was ready")
 
 
 def test_server_is_read_only_and_refuses_an_endless_request(start_cluster):

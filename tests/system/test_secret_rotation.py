@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness.programs import assert_error
+from harness.programs import RAMVOL_ANCHOR, assert_error
 from harness.waiting import wait_until
 
 
@@ -173,3 +173,24 @@ def test_revocation_with_the_secret_of_an_earlier_rotation_fails(start_cluster):
     rotation = rotate_secret(operator, secret_path, "--revoke-tokens", check=False)
 
     assert "token_count=1" in assert_error(rotation, "invalid_argument")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_old_secret_is_denied_although_a_stale_anchor_answers(start_cluster, is_restarted):
+    cluster = start_cluster(3, "256MiB")
+    cluster.start_node("stale")
+    address = cluster.get_node("stale")["address"]
+    secret_path, operator = create_secret(cluster)
+    with cluster.pause_daemons("stale"):
+        cluster.run("node", "remove", "stale")
+        rotate_secret(cluster, secret_path)
+    if is_restarted:
+        cluster.kill_anchors("stale")
+        _, log_path = cluster.spawn("--secret-file", cluster.directory / "secret", "--listen",
+                                    address, "--segment-size", "256MiB", program=RAMVOL_ANCHOR)
+        wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")
+
+    config_path = cluster.make_path("client.toml")
+    seeds = [address, operator.get_node("node-0")["address"]]
+    config_path.write_text(f'seeds = {seeds}\nsecret_file = "{cluster.directory}/secret"\n')
+    assert_denied(cluster.use_config(config_path), "status")

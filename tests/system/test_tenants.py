@@ -225,6 +225,32 @@ def test_two_tenants_use_equal_names_from_runners_with_only_tokens(cluster):
     assert run_job(runners["red"], "--volume", "shared", "cat file").stdout == b"red\n"
 
 
+def test_the_audit_log_names_the_changed_tenant_and_a_cancelled_drain(start_cluster):
+    cluster = start_cluster(3)
+    create_tenant(cluster, "red")
+    tenant_id = str(get_tenant(cluster, "red")["tenant_id"])
+    cluster.run("tenant", "update", "red", "--quota", "2GiB")
+    cluster.run("tenant", "delete", "red")
+    cluster.run("node", "drain", "node-0", "--cancel")
+
+    events = {event["action"]: event for event in read_audit_events(cluster)}
+    for action in ("create_tenant", "update_tenant", "delete_tenant"):
+        assert (events[action]["tenant"], events[action]["tenant_id"]) == ('"red"', tenant_id)
+    assert events["cancel_drain"]["name"] == '"node-0"' and "drain_node" not in events
+
+
+def test_monitor_names_no_tenant_to_other_machines(start_cluster):
+    cluster = start_cluster(3)
+    run_job(create_tenant(cluster, "private-tenant"), "--cache", "private-key", "echo > file")
+    local_monitor, public_monitor = Monitor(cluster), Monitor(cluster, "0.0.0.0")
+
+    for path in ("/metrics", "/status.json"):
+        text = local_monitor.send_request(path)[1]
+        assert "private-tenant" in text and "private-key" in text
+        assert "private-" not in public_monitor.send_request(path)[1]
+    assert public_monitor.get_metrics()["ramvol_cache_keys"] == 1
+
+
 def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster):
     cluster = start_cluster(3)
     create_tenant(cluster, "red")

@@ -60,9 +60,11 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
       return {.action = "create_tenant", .name = request.create_tenant().name()};
     case control::Request::kUpdateTenant:
       return {.action = "update_tenant",
+              .tenant_id = TenantId{request.update_tenant().tenant_id()},
               .name = get_tenant_name(state, request.update_tenant().tenant_id())};
     case control::Request::kDeleteTenantId:
       return {.action = "delete_tenant",
+              .tenant_id = TenantId{request.delete_tenant_id()},
               .name = get_tenant_name(state, request.delete_tenant_id())};
     case control::Request::kCreateToken:
       return {.action = "create_token"};
@@ -72,7 +74,8 @@ AuditEvent describe_request(ClusterState& state, const control::Request& request
     case control::Request::kRotateSecret:
       return {.action = "rotate_secret"};
     case control::Request::kDrainNode:
-      return {.action = "drain_node", .name = request.drain_node().name()};
+      return {.action = request.drain_node().is_draining() ? "drain_node" : "cancel_drain",
+              .name = request.drain_node().name()};
     case control::Request::kRemoveNodeName:
       return {.action = "remove_node", .name = request.remove_node_name()};
     case control::Request::kStartUpgrade:
@@ -110,8 +113,11 @@ void RequestAuditor::start_request(const RequestOrigin& origin, const control::R
                                    bool is_refused) {
   AuditEvent event = describe_request(state_, request);
   if (is_refused || event.action != kReadAction) {
-    event.tenant_id = TenantId{request.tenant_id()};
-    event.tenant_name = get_tenant_name(state_, request.tenant_id());
+    // A refused caller must not choose the tenant whose limit of lines it uses.
+    if (is_refused || event.tenant_id == kDefaultTenantId) {
+      event.tenant_id = TenantId{request.tenant_id()};
+    }
+    event.tenant_name = get_tenant_name(state_, get_value(event.tenant_id));
     open_events_[origin] = std::move(event);
   }
 }
@@ -133,6 +139,9 @@ void RequestAuditor::finish_request(const RequestOrigin& origin, const Claims& c
     event.error = Error{ErrorCode::kUnknownOutcome, "the root leader lost its leadership"};
   } else if (const auto credential = decode_credential(to_bytes(response.token().credential()))) {
     event.name = format_token_id(credential->principal.claims.token_id);
+  } else if (response.has_tenant()) {
+    event.tenant_id = TenantId{response.tenant().tenant_id()};
+    event.tenant_name = response.tenant().name();
   } else if (response.has_route()) {
     event.volume_id = VolumeId{response.route().volume_id()};
     if (!response.route().is_created() && event.action != kFindAction) {

@@ -8,8 +8,8 @@ from harness.waiting import wait_until
 
 
 class Monitor:
-    def __init__(self, cluster: Cluster) -> None:
-        options = ("--listen", "127.0.0.1:0", "--interval", "100ms")
+    def __init__(self, cluster: Cluster, host: str = "127.0.0.1") -> None:
+        options = ("--listen", f"{host}:0", "--interval", "100ms")
         self.process, log_path = cluster.spawn("monitor", *options)
         match = wait_until(lambda: re.search(r":(\d+)/", log_path.read_text()), "it served")
         self.port = int(match[1])
