@@ -2,13 +2,13 @@
 #include <cstdio>
 
 #include "base/error.h"
+#include "base/loopback.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
 #include "cli/status_report.h"
 #include "cli/summary_json.h"
 #include "monitor/http_server.h"
 #include "monitor/metrics.h"
-#include "net/socket.h"
 
 namespace ramvol {
 namespace {
@@ -32,7 +32,7 @@ void remove_tenant_names(control::ClusterStatus& status) {
 Result<ClusterSample> poll_cluster(ClusterClient& client, const Address& listen_address) {
   auto status = client.get_status();
   RAMVOL_RETURN_IF_ERROR(status);
-  if (!net::is_loopback(listen_address)) {
+  if (!is_loopback(listen_address)) {
     remove_tenant_names(*status);
   }
   auto nodes = client.call_root<std::vector<control::NodeSummary>>(&RootClient::list_node_counters);

@@ -24,6 +24,9 @@ ConnectionGuard::ConnectionGuard(Runtime& runtime, LocalAccessTable& table,
 std::optional<ConnectionGuard::Refusal> ConnectionGuard::find_refusal(
     const Principal& principal) const {
   const Claims& claims = principal.claims;
+  if (table_.is_outdated() && !principal.has_cluster_secret()) {
+    return Refusal{std::nullopt, "this node was removed, so it serves no token", claims};
+  }
   if (claims.token_id == kNoToken) {
     if (!secret_id_ || claims.key_id == secret_id_ || claims.key_id == next_secret_id_) {
       return std::nullopt;
@@ -179,11 +182,15 @@ void ConnectionGuard::watch_expiry(WallTime expiry_time) {
 
 void ConnectionGuard::deny_connection(ConnectionId connection_id, const Refusal& refusal,
                                       bool has_handled_frames) {
+  if (!refusal.cause) {  // The token may be valid on the other nodes.
+    handle_close(connection_id, CloseReason::kBroken);
+    return runtime_.close(connection_id);
+  }
   audit_log_.record_event(refusal.claims,
                           {.action = "connect",
                            .tenant_id = refusal.claims.tenant_id,
                            .error = Error{ErrorCode::kPermissionDenied, refusal.message}});
-  send_denial(runtime_, connection_id, {refusal.cause, has_handled_frames}, refusal.message);
+  send_denial(runtime_, connection_id, {*refusal.cause, has_handled_frames}, refusal.message);
   runtime_.flush();  // A proxy closes its connections at once.
   unused_node_ids_.erase(connection_id);
   denied_ids_.insert(connection_id);

@@ -29,7 +29,7 @@ class ConnectionGuard final : public ConnectionHandler {
 
  private:
   struct Refusal {
-    DenialCause cause;
+    std::optional<DenialCause> cause;  // Without one, the initiator sees only a broken connection.
     std::string message;
     Claims claims;
   };

@@ -9,6 +9,7 @@ namespace {
 // Of the output of all forwarded connections. Beyond it, the pair with the longest queue is closed.
 constexpr std::size_t kMaxProxyQueueBytes = 48 * kMiB;
 constexpr std::size_t kMinCheckedQueueBytes = 16 * kKiB;
+constexpr Duration kMinFailedConnectTime = 1500ms;  // TCP repeats a SYN after 1 s.
 
 }  // namespace
 
@@ -24,6 +25,7 @@ void FrameProxy::start_forwarding(ConnectionId accepted_id, const Address& node_
   if (!ticket.empty()) {
     runtime_.send(outbound_id, FrameType::kCallerIdentity, {to_bytes(ticket)}, {});
   }
+  outbound_connections_[outbound_id] = {node_address, runtime_.get_time()};
   partner_ids_[accepted_id] = outbound_id;
   partner_ids_[outbound_id] = accepted_id;
 }
@@ -53,8 +55,19 @@ void FrameProxy::limit_queues() {
   }
 }
 
-void FrameProxy::handle_close(ConnectionId connection_id, CloseReason /*reason*/) {
+void FrameProxy::check_outbound_connection(ConnectionId connection_id, bool is_refused) {
+  const auto entry = outbound_connections_.extract(connection_id);
+  if (entry &&
+      (is_refused || (runtime_.is_connecting(connection_id) &&
+                      runtime_.get_time() - entry.mapped().start_time >= kMinFailedConnectTime))) {
+    handle_connect_failure_(entry.mapped().address);
+  }
+}
+
+void FrameProxy::handle_close(ConnectionId connection_id, CloseReason reason) {
   if (const auto entry = partner_ids_.extract(connection_id)) {
+    check_outbound_connection(connection_id, reason == CloseReason::kRefused);
+    check_outbound_connection(entry.mapped(), /*is_refused=*/false);
     partner_ids_.erase(entry.mapped());
     runtime_.close(connection_id);
     runtime_.close(entry.mapped());

@@ -15,9 +15,14 @@ namespace ramvol {
 
 class FrameProxy final : public ConnectionHandler {
  public:
-  // `handle_abort` gets each connection that this class has closed.
-  FrameProxy(Runtime& runtime, std::function<void(ConnectionId)> handle_abort)
-      : runtime_(runtime), handle_abort_(std::move(handle_abort)) {}
+  // `handle_abort` gets each connection that this class has closed. `handle_connect_failure` gets
+  // each address whose kernel has refused a connection, or has not answered it despite a
+  // retransmission.
+  FrameProxy(Runtime& runtime, std::function<void(ConnectionId)> handle_abort,
+             std::function<void(const Address&)> handle_connect_failure)
+      : runtime_(runtime),
+        handle_abort_(std::move(handle_abort)),
+        handle_connect_failure_(std::move(handle_connect_failure)) {}
   ~FrameProxy() override;
 
   void start_forwarding(ConnectionId accepted_id, const Address& node_address,
@@ -31,10 +36,18 @@ class FrameProxy final : public ConnectionHandler {
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
  private:
+  struct OutboundConnection {
+    Address address;
+    Time start_time;
+  };
+
   void limit_queues();
+  void check_outbound_connection(ConnectionId connection_id, bool is_refused);
 
   Runtime& runtime_;
   std::function<void(ConnectionId)> handle_abort_;
+  std::function<void(const Address&)> handle_connect_failure_;
+  std::map<ConnectionId, OutboundConnection> outbound_connections_;
   std::map<ConnectionId, ConnectionId> partner_ids_;  // Has both directions of each pair.
 };
 

@@ -97,6 +97,9 @@ void FrameRouter::handle_hello(ConnectionId connection_id, AcceptedConnection& c
     return;
   }
   connection.has_flow_options = true;
+  if (options->is_local == 0) {
+    reachability_.record_accepted_connection();
+  }
   context_.raft.flow.add_connection(connection_id, *options, connection.principal.claims.tenant_id);
   if (hello->role != Hello::Role::kClient && connection.principal.has_cluster_secret()) {
     connections_.erase(connection_id);
@@ -252,6 +255,8 @@ void FrameRouter::handle_link_frame(Incarnation node, const Frame& frame) {
     if (replica != nullptr && replica->get_store().identity->replica_id == message->receiver_id) {
       replica->get_raft().handle_message(node, *message, body, frame.payload);
     }
+  } else if (frame.type == FrameType::kUnreachableNotice) {
+    reachability_.handle_notice(node);
   } else if (frame.type == FrameType::kCopyResponse) {
     copy_scheduler_.handle_chunk(body, frame.payload);
   } else if (frame.type == FrameType::kRepairResponse) {

@@ -7,6 +7,7 @@
 #include "auth/resource_account.h"
 #include "daemon/copy_scheduler.h"
 #include "daemon/frame_proxy.h"
+#include "daemon/reachability_guard.h"
 #include "daemon/replica_set.h"
 #include "link/link_table.h"
 #include "node_cache/node_cache.h"
@@ -62,7 +63,9 @@ class FrameRouter {
   // The connections of each account that have most recently started to send chunks.
   absl::flat_hash_map<AccountId, std::vector<ConnectionId>> chunk_senders_;
   AuditLog audit_log_{context_.raft.runtime};
-  FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { erase_connection(id); }};
+  ReachabilityGuard reachability_{context_.raft, replicas_};
+  FrameProxy proxy_{context_.raft.runtime, [this](ConnectionId id) { erase_connection(id); },
+                    std::bind_front(&ReachabilityGuard::record_failed_connection, &reachability_)};
 };
 
 }  // namespace ramvol

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/loopback.h"
 #include "net/socket.h"
 
 namespace ramvol::net {

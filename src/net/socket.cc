@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/loopback.h"
 #include "net/boot_clock.h"
 
 namespace ramvol::net {
@@ -32,13 +33,6 @@ void set_socket_option(int descriptor, int level, int name, int value) {
 }
 
 }  // namespace
-
-bool is_loopback(const Address& address) {
-  in6_addr ip{};
-  std::memcpy(&ip, address.ip.data(), sizeof(ip));
-  return IN6_IS_ADDR_LOOPBACK(&ip) ||
-         (IN6_IS_ADDR_V4MAPPED(&ip) && address.ip[12] == IN_LOOPBACKNET);
-}
 
 tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, bool is_peer_local) {
   const int family = address.storage.ss_family;

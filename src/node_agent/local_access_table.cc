@@ -86,6 +86,11 @@ void LocalAccessTable::apply_update(const control::AccessUpdate& update) {
   change_observer();
 }
 
+void LocalAccessTable::mark_outdated() {
+  is_outdated_ = true;
+  change_observer();
+}
+
 std::uint64_t LocalAccessTable::store_and_get_version() {
   if (stored_version_ != version_) {
     control::AccessUpdate table;

@@ -18,6 +18,10 @@ class LocalAccessTable {
   // The parts of a whole table take effect together, with the last one.
   void apply_update(const control::AccessUpdate& update);
 
+  // The node was removed, so it learns of no further revocation.
+  void mark_outdated();
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
+
   // Returns the version that would survive a restart. Tries again to store the table if the segment
   // had no free pages.
   std::uint64_t store_and_get_version();
@@ -45,6 +49,7 @@ class LocalAccessTable {
   std::uint64_t version_ = 0;
   std::uint64_t stored_version_ = 0;
   std::size_t appended_count_ = 0;  // The updates in the log.
+  bool is_outdated_ = false;
 };
 
 }  // namespace ramvol

@@ -78,6 +78,7 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
   }
   if (!local_state_.get_rejection().empty()) {
     spdlog::error("this node is not in its cluster: {}", local_state_.get_rejection());
+    access_table_.mark_outdated();
     schedule_leadership_transfers();
   }
   search_leader(generate_invitation_wait());
@@ -447,6 +448,7 @@ void RootSession::handle_rejection(const control::Rejection& rejection) {
   if (rejection.is_permanent()) {
     local_state_.store_rejection(rejection.reason());
     spdlog::error("{}; stop this anchor, and start a new one to rejoin", rejection.reason());
+    access_table_.mark_outdated();
     schedule_leadership_transfers();
     return;
   }

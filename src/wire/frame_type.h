@@ -32,6 +32,7 @@ enum class FrameType : std::uint16_t {
   kCopyResponse = 12,
   kRepairRequest = 13,
   kRepairResponse = 14,
+  kUnreachableNotice = 19,  // Has no body. See daemon/reachability_guard.h.
 
   // Between node caches. See wire/node_cache.h.
   kCacheRequest = 15,

@@ -170,7 +170,8 @@ def test_monitor_follows_its_seeds_into_a_new_cluster(start_cluster):
     for node in nodes:
         _, log_path = cluster.spawn(
             *("--secret-file", cluster.directory / "secret", "--name", f"new-{node['name']}"),
-            *("--listen", node["address"], "--segment-size", "256MiB"), program=RAMVOL_ANCHOR)
+            *("--listen", node["address"], "--segment-size", "256MiB", "--allow-overcommit"),
+            program=RAMVOL_ANCHOR)
         wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")
     cluster.run("cluster", "init")
 

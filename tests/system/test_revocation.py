@@ -115,3 +115,21 @@ def test_the_deletion_of_a_tenant_ends_its_tokens(start_cluster):
     creation = job.run("volume", "create", "volume", "--size", "1MiB", check=False)
     assert "deleted" in assert_error(creation, "permission_denied")
     assert cluster.run_json("volume", "list", "--tenant", "red") == []
+
+
+def test_removed_anchor_serves_no_token(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    cluster.write_volume(cluster.create_volume("disk", kind="block"), b"data")
+    cluster.run("volume", "seal", "disk")
+    reader, token_id = cluster.issue_token("disk", "--read-only")
+    name = cluster.get_leader("disk")
+    with cluster.pause_daemons(name):
+        wait_until(lambda: cluster.run("node", "remove", name, check=False).returncode == 0,
+                   "the node was removed")
+    log_path = cluster.directory / f"{name}.log"
+    wait_until(lambda: "stop this anchor" in log_path.read_text(), "it knew of its removal")
+    assert reader.read_volume("disk", 4) == b"data"
+
+    cluster.run("token", "revoke", token_id)
+
+    assert_revoked(reader, "read", "disk", "--length", 4)

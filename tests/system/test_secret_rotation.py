@@ -187,7 +187,8 @@ def test_old_secret_is_denied_although_a_stale_anchor_answers(start_cluster, is_
     if is_restarted:
         cluster.kill_anchors("stale")
         _, log_path = cluster.spawn("--secret-file", cluster.directory / "secret", "--listen",
-                                    address, "--segment-size", "256MiB", program=RAMVOL_ANCHOR)
+                                    address, "--segment-size", "256MiB", "--allow-overcommit",
+                                    program=RAMVOL_ANCHOR)
         wait_until(lambda: "ready address" in log_path.read_text(), "the anchor was ready")
 
     config_path = cluster.make_path("client.toml")

@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "base/loopback.h"
 #include "control/control_tuning.h"
 #include "control/limits.h"
 #include "control/supported_releases.h"
@@ -196,6 +197,12 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   if (const auto valid = validate_node_names(registration.name(), registration.failure_domain());
       !valid) {
     return valid.error().message;
+  }
+  if (const auto leader_address = decode_record<Address>(view_.leader_address());
+      is_loopback(address) && !is_loopback(leader_address) &&
+      registration.previous_node_count() == 0) {
+    return fmt::format(
+        "other machines cannot connect to the loopback address={}; set the key listen", address);
   }
   // A registration may be delayed, so it does not prove which of two incarnations is the later.
   // The answer to a probe does, and the probe also invites the node to register again.
