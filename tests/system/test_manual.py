@@ -2,9 +2,14 @@
 
 import os
 import re
+import signal
+from pathlib import Path
 
-from harness.manual import read_commands, run_script
+from harness.manual import (
+    make_workflow_variables, read_commands, read_workflow_commands, run_script,
+)
 from harness.programs import BUILD_DIRECTORY, RAMVOL, REPOSITORY_DIRECTORY, run_command
+from harness.waiting import wait_until
 
 # `make` and `make test` are what runs this test, so here they only print their commands.
 MAKE_FUNCTION = f"""
@@ -37,3 +42,23 @@ def test_output_commands(start_cluster, tmp_path):
         (tmp_path / name).chmod(0o755)
     path = f"{tmp_path}:{RAMVOL.parent}:{os.environ['PATH']}"
     run_script(read_commands("docs/outputs.md"), tmp_path, cluster.environment | {"PATH": path})
+
+
+def test_killed_workflow_leaves_a_workspace_that_git_can_clean(start_cluster):
+    cluster = start_cluster(3, "4GiB")
+    workspace = cluster.make_path("workspace")
+    run_command("git", "init", workspace)
+    (workspace / "Makefile").write_text("app:\n\ttouch started; sleep 100\n")
+    cluster.environment |= make_workflow_variables(cluster.make_path("runner"))
+    cluster.environment["PATH"] = f"{RAMVOL.parent}:{os.defpath}"
+    script = read_workflow_commands("docs/recipes.md")
+    job, _ = cluster.spawn("-ec", script, program=Path("bash"), cwd=workspace,
+                           start_new_session=True)
+    wait_until((workspace / "started").exists, "make had started")
+
+    os.killpg(job.pid, signal.SIGKILL)
+    job.wait()
+
+    run_command("git", "clean", "-ffdx", cwd=workspace)
+    (workspace / "Makefile").write_text("app:\n\tcp /bin/true app\n")
+    run_script(script, workspace, cluster.environment | {"GITHUB_RUN_ID": "43"})

@@ -29,6 +29,12 @@ def read_workflow_commands(page_name: str) -> str:
     return "\n".join(step["run"] for job in jobs for step in job["steps"] if "run" in step)
 
 
+def make_workflow_variables(temporary_directory: Path) -> dict[str, str]:
+    temporary_directory.mkdir()
+    return {"GITHUB_RUN_ID": "42", "GITHUB_REF": "refs/pull/7/merge",
+            "RUNNER_TEMP": str(temporary_directory)}
+
+
 def run_script(script: str, directory: Path, environment: dict[str, str]) -> str:
     """Return the output of `script`, every command of which must succeed."""
     command = ("bash", "-euxo", "pipefail", "-c", script)
@@ -42,9 +48,8 @@ def check_recipes(directory: Path, environment: dict[str, str]) -> None:
     (directory / "Makefile").write_text("app: app.o\n")
     script = read_commands("docs/recipes.md")
     run_script(script, directory, environment)
-    variables = {"GITHUB_RUN_ID": "42", "GITHUB_REF": "refs/pull/7/merge"}
-    workflow_script = read_workflow_commands("docs/recipes.md")
-    run_script(workflow_script, directory, environment | variables)
+    variables = make_workflow_variables(directory.parent / "runner")
+    run_script(read_workflow_commands("docs/recipes.md"), directory, environment | variables)
 
     # Only the first job of main compiled. The branch inherited its miss, and has had two hits.
     ccache_script = script[: script.index("ramvol run --volume artifacts")]
