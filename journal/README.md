@@ -196,6 +196,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An import gave a file's group the permissions of its ACL mask](bugs/import-widened-acl.md)
 - [`tar` accepted the stream of a killed export](bugs/killed-export-was-valid.md)
 - [An export changed names that are not UTF-8](bugs/export-changed-names.md)
+- [A restarted anchor stalled a rotation](bugs/restarted-anchor-stalled-a-rotation.md)
 - [A killed job of the GitHub recipe blocked the next checkout](bugs/killed-job-blocked-the-next-checkout.md)
 - [A removed anchor served revoked tokens](bugs/removed-anchor-served-revoked-tokens.md)
 - [A node that accepted no connections led volumes](bugs/unreachable-node-led-volumes.md)

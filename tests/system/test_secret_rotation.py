@@ -195,3 +195,27 @@ def test_old_secret_is_denied_although_a_stale_anchor_answers(start_cluster, is_
     seeds = [address, operator.get_node("node-0")["address"]]
     config_path.write_text(f'seeds = {seeds}\nsecret_file = "{cluster.directory}/secret"\n')
     assert_denied(cluster.use_config(config_path), "status")
+
+
+def test_anchor_that_restarts_between_two_steps_joins_and_ends_the_rotation(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    for name in ("paused", "restarted"):
+        cluster.start_node(name)
+    secret_path, operator = create_secret(cluster)
+    address = cluster.get_node("restarted")["address"]
+    probe_path = cluster.make_path("client.toml")
+    probe_path.write_text(f'seeds = ["{address}"]\nsecret_file = "{secret_path}"\n')
+    prober = cluster.use_config(probe_path)
+
+    with cluster.pause_daemons("paused"):  # Holds the rotation in its first step.
+        rotation, log_path = cluster.spawn(
+            "cluster", "rotate-secret", "--new-secret-file", secret_path)
+        wait_until(lambda: prober.run("status", check=False).returncode == 0,
+                   "the node accepted the new secret")
+        cluster.kill_anchors("restarted")
+    wait_until(lambda: any("starts to use the new secret" in path.read_text()
+                           for path in cluster.directory.glob("*.log")), "the second step began")
+    cluster.launch_anchor("restarted")
+
+    assert rotation.wait(60) == 0, log_path.read_text()
+    assert operator.get_node("restarted")["state"] == "up"

@@ -85,6 +85,7 @@ void SecretRotator::advance_rotation() {
   }
   control::ClusterSecrets secrets = get_secrets();
   if (!secrets.uses_next_secret()) {
+    spdlog::info("the rotation of the cluster secret starts to use the new secret");
     secrets.set_uses_next_secret(true);
     if (!secrets.revokes_tokens()) {
       secrets.set_interim_credential(encode_credential(issue_token(

@@ -125,6 +125,8 @@ void Membership::handle_probe_result(Node& node, const RpcResult& result) {
     return;
   }
   node.is_refusing = !result && result.error() == RpcFailure::kRefused && !node.is_reporting();
+  node.is_rejecting_secret =
+      !result && result.error() == RpcFailure::kUnauthenticated && !node.is_reporting();
   if (node.is_refusing) {
     mark_suspect(node);
     if (node.liveness == Liveness::kSuspect && !is_refusing_peers(node)) {
@@ -141,16 +143,20 @@ void Membership::handle_probe_result(Node& node, const RpcResult& result) {
   const auto incarnation = decode_record<Incarnation>(probe.incarnation());
   if (incarnation != node.incarnation && !node.is_reporting() &&
       probe.address() == node.record.address()) {
-    spdlog::warn("node={} incarnation={} is gone: incarnation={} has replaced it at address={}",
-                 node.get_name(), node.incarnation, incarnation, node.address);
-    state_.update_node(node, [&] {
-      node.record.set_is_replaced(true);
-      node.liveness = Liveness::kGone;
-    });
-    close_session(node);
-    if (!node.record.is_removed() && node.has_registered() && !state_.find_node(incarnation)) {
-      add_successor(node, incarnation);
-    }
+    replace_node(node, incarnation);
+  }
+}
+
+void Membership::replace_node(Node& node, const Incarnation& successor) {
+  spdlog::warn("node={} incarnation={} is gone: incarnation={} has replaced it at address={}",
+               node.get_name(), node.incarnation, successor, node.address);
+  state_.update_node(node, [&] {
+    node.record.set_is_replaced(true);
+    node.liveness = Liveness::kGone;
+  });
+  close_session(node);
+  if (!node.record.is_removed() && node.has_registered() && !state_.find_node(successor)) {
+    add_successor(node, successor);
   }
 }
 

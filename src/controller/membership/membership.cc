@@ -173,7 +173,7 @@ Node* Membership::open_session(ConnectionId connection_id,
   node.session_id = connection_id;
   node.registration = registration;
   node.has_watermark = node.has_inventory = node.is_inventory_page_due = false;
-  node.is_refusing = false;
+  node.is_refusing = node.is_rejecting_secret = false;
   node.view_version = 0;
   node.sent_tombstones.clear();
   node.refresh_id = refresh_count_;  // The inventory is newer than every refresh so far.
@@ -206,8 +206,16 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   }
   // A registration may be delayed, so it does not prove which of two incarnations is the later.
   // The answer to a probe does, and the probe also invites the node to register again.
+  // Once the root probes with the next secret, an anchor that has started with the previous one
+  // cannot answer. Its rejection proves as much, because every known node accepts both.
+  const bool uses_next_secret =
+      state_.get_access_table().get_entry(kSecretsEntryId).secrets().uses_next_secret();
   for (Node* other : state_.find_nodes_by_address(address)) {
     if (other->incarnation != incarnation) {
+      if (uses_next_secret && other->is_rejecting_secret) {
+        replace_node(*other, incarnation);
+        continue;
+      }
       invitations_.start_step(*other);
       return fmt::format("address={} still belongs to node={} incarnation={}", address,
                          other->get_name(), other->incarnation);

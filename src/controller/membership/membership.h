@@ -91,6 +91,7 @@ class Membership {
   void expedite_session(Node& node);
   bool invite_node(Node& node);
   void handle_probe_result(Node& node, const RpcResult& result);
+  void replace_node(Node& node, const Incarnation& successor);
   void add_successor(const Node& node, const Incarnation& incarnation);
   void set_liveness(Node& node, Liveness liveness);
   [[nodiscard]] Duration get_silence(const Node& node) const;

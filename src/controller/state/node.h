@@ -69,7 +69,8 @@ struct Node {
   std::optional<Duration> reconnect_deadline;  // Empty until a new leader has invited it.
   TimerId check_timer;
   bool is_being_probed = false;
-  bool is_refusing = false;  // Nothing listened at its address at the last probe.
+  bool is_refusing = false;          // Nothing listened at its address at the last probe.
+  bool is_rejecting_secret = false;  // The process at its address did so at the last probe.
 
   [[nodiscard]] const std::string& get_name() const { return record.name(); }
   [[nodiscard]] const std::string& get_domain() const { return record.failure_domain(); }
