@@ -84,7 +84,8 @@ void ReaderService::handle_request(const Requester& requester, const ClientReque
     legacy_registry_.send_stream_list(
         requester, request.argument == kListOmitsSessions ? nullptr : &leadership_->table);
   } else if (get_volume_state().feature_level < kReaderSessionFeatureLevel) {
-    responder_.send_response(requester, Verdict::kInvalid);
+    // This leader may be deposed, and the client may have the level from its successor.
+    responder_.send_response(requester, Verdict::kRetry);
   } else if (request.type == RequestType::kPollSession) {
     handle_poll(requester, trailer);
   } else {

@@ -1,4 +1,5 @@
 // The switch of a group to the rules of kGroupFeatureLevel.
+#include "sim/cluster/raw_connection.h"
 #include "sim/scenarios/group_scenario.h"
 #include "sim/scenarios/root_scenario.h"
 
@@ -53,6 +54,24 @@ TEST(FeatureLevel, AttachmentOutlastsTheSwitchFromALevelWithRenewalRounds) {
   EXPECT_ERROR(scenario.cluster.attach_writer(scenario.volume_id), ErrorCode::kBusy);
   ASSERT_OK(scenario.writer.write_bytes(3, "new"));
   EXPECT_EQ(scenario.read_text(6), "oldnew");
+}
+
+// A client may have learned the new level from this leader's successor.
+TEST(FeatureLevel, LeaderAtThePreviousLevelAsksForARetryOfALaterRequest) {
+  GroupScenario scenario({.feature_level = kPreviousLevel});
+  RawConnection connection(scenario.cluster.add_client(), scenario.node_a);
+  std::vector<Verdict> verdicts;
+  connection.response_observer = [&](const ClientResponse& response, Bytes /*payload*/) {
+    verdicts.push_back(response.verdict);
+  };
+
+  for (const RequestType type : {RequestType::kPollSession, RequestType::kListHolds}) {
+    connection.send_request(
+        {.volume_id = scenario.volume_id, .replica_id = ReplicaId{1}, .type = type});
+  }
+  scenario.cluster.advance_time(100ms);
+
+  EXPECT_EQ(verdicts, std::vector(2, Verdict::kRetry));
 }
 
 TEST(FeatureLevel, ReplicaThatMissesTheEntryGetsTheLevelFromACopy) {
