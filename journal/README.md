@@ -268,6 +268,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`volume delete` of several names hid an `unknown_outcome`](bugs/deletion-exit-code.md)
 - [A deletion succeeded while a removed node still served the volume](bugs/deletion-ignores-removed-replica.md)
 - [A dependent batch was applied after the refusal of its predecessor](bugs/dependent-batch.md)
+- [A deposed leader refused a request of the next feature level](bugs/deposed-leader-refused-new-request.md)
 - [A job's descendants outlived a killed supervisor](bugs/descendants-outlive-supervisor.md)
 - [A direct read into a mapping was lost beside other calls](bugs/direct-read-into-dropped-pages.md)
 - [A temporary DNS failure left the service failed](bugs/dns-failure-stops-service.md)
@@ -301,6 +302,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A server that the command had killed failed the job](bugs/slow-exit-of-killed-server.md)
 - [A sleeping or failed background process left a partial output (partly open)](bugs/background-process-left-partial-output.md)
 - [A paused `run` published the output of a failed writer](bugs/paused-run-published-failed-writer.md)
+- [A node with 5% of a CPU kept its leaderships](bugs/starved-leader-kept-its-volumes.md)
 - [A step published the file of a hidden or sleeping writer (partly open)](bugs/step-published-partial-output.md)
 - [A mount on the working directory published an empty output](bugs/mount-covered-working-directory.md)
 - [A staged output passed the limit on metadata](bugs/staged-output-passed-metadata-limit.md)

@@ -238,6 +238,7 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   response.flags |= state_.has_ttl_left() ? RaftMessage::kHasTtlLeft : 0;
   response.flags |=
       count_leader_restarts() >= kMinCrashLoopRestarts ? RaftMessage::kHasSeenCrashLoop : 0;
+  response.flags |= state_.context.starvation_detector.is_slow() ? RaftMessage::kIsSlow : 0;
   state_.send_message(leader_, response);
 }
 

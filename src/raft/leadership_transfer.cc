@@ -36,17 +36,20 @@ void LeadershipTransfer::start_transfer(ReplicaId successor_id) {
     successor_id_ = best->member.replica_id;
     deadline_ = now + tuning.heartbeat_interval;
     has_sent_timeout_now_ = false;
+    is_resignation_ = false;
   }
 }
 
 void LeadershipTransfer::follow_writer(ReplicaId successor_id) {
   const RaftContext& context = state_.context;
-  const auto is_lagging = [&](const Progress& progress) {
-    return progress.member.replica_id != successor_id && progress.is_advancing(context) &&
-           progress.get_lag_pages(state_.store.log) > context.tuning.min_retained_pages;
+  const auto prevents_transfer = [&](const Progress& progress) {
+    return progress.member.replica_id == successor_id
+               ? progress.is_slow
+               : progress.is_advancing(context) &&
+                     progress.get_lag_pages(state_.store.log) > context.tuning.min_retained_pages;
   };
   if (context.get_running_time() >= settle_time_ &&
-      std::ranges::none_of(replicators_, is_lagging, &Replicator::get_progress)) {
+      std::ranges::none_of(replicators_, prevents_transfer, &Replicator::get_progress)) {
     start_transfer(successor_id);
   }
 }
@@ -79,6 +82,23 @@ void LeadershipTransfer::resign_leadership() {
   }
 }
 
+void LeadershipTransfer::transfer_to_fast_voter() {
+  if (is_running() || state_.context.get_running_time() < state_.min_resignation_time) {
+    return;
+  }
+  for (const Replicator& replicator : replicators_) {
+    const Progress& progress = replicator.get_progress();
+    if (!progress.is_slow && (progress.member.flags & Member::kTarget) != 0 &&
+        !progress.is_far_behind(state_)) {
+      start_transfer(progress.member.replica_id);
+    }
+  }
+  if (is_running()) {
+    mark_rare_branch("raft.starved_leader_transfers");
+    is_resignation_ = true;
+  }
+}
+
 void LeadershipTransfer::record_restart() {
   settle_time_ = state_.context.get_running_time() + kSettleTime;
 }
@@ -95,8 +115,9 @@ void LeadershipTransfer::send_messages() {
     if (member.replica_id == successor_id_ && !has_sent_timeout_now_ &&
         replicator.get_progress().match_index == state_.store.log.get_last_index()) {
       mark_rare_branch("raft.transfer_leadership");
-      has_sent_timeout_now_ =
-          state_.send_message(member, state_.create_message(RaftMessageType::kTimeoutNow, member));
+      RaftMessage request = state_.create_message(RaftMessageType::kTimeoutNow, member);
+      request.flags = is_resignation_ ? RaftMessage::kIsResignation : 0;
+      has_sent_timeout_now_ = state_.send_message(member, request);
     }
   }
 }

@@ -16,8 +16,8 @@ class LeadershipTransfer {
   void start_transfer(ReplicaId successor_id);
 
   // The same for the voter on the writer's machine, which saves each write a round trip. Does
-  // nothing soon after a member has restarted, or while a member needs entries that the successor
-  // may have released.
+  // nothing if that voter is slow, soon after a member has restarted, or while a member needs
+  // entries that the successor may have released.
   void follow_writer(ReplicaId successor_id);
 
   // For a leader that cannot deliver its log: asks the voter with the most of it to campaign now.
@@ -25,6 +25,10 @@ class LeadershipTransfer {
   // one node. Unless the responsive followers are a quorum, it asks once in
   // kMinResignationInterval.
   void resign_leadership();
+
+  // For a leader that lacks CPU time: starts a transfer to a voter that does not. Does nothing soon
+  // after the previous leader has resigned, since the load then moves with the leadership.
+  void transfer_to_fast_voter();
 
   void record_restart();
   void check_timeout();
@@ -35,6 +39,7 @@ class LeadershipTransfer {
   const ReplicatorSet& replicators_;
   ReplicaId successor_id_{};
   bool has_sent_timeout_now_ = false;
+  bool is_resignation_ = false;
   // In running time.
   Duration deadline_{};
   Duration settle_time_{};  // Follows the last restart that this leader noticed.

@@ -11,6 +11,7 @@
 #include "raft/backlog_gate.h"
 #include "raft/hedge_delay.h"
 #include "raft/node_heartbeats.h"
+#include "raft/starvation_detector.h"
 
 namespace ramvol {
 
@@ -33,6 +34,7 @@ struct RaftContext {
   std::optional<Member> heartbeat_sender;
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   BacklogGate backlog_gate;
+  StarvationDetector starvation_detector;
   NodeHeartbeats node_heartbeats{runtime, peers, tuning};
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 

@@ -134,6 +134,8 @@ struct RaftMessage {
   // In an append response: the leader's daemon keeps restarting.
   static constexpr std::uint16_t kHasSeenCrashLoop = 1 << 14;
   static constexpr std::uint16_t kIsResignation = 1 << 15;  // A kTimeoutNow of a stalled leader.
+  // In an append response: see StarvationDetector::is_slow(). Release 0.4.0 ignores it.
+  static constexpr std::uint16_t kIsSlow = kIsResignation;
 
   VolumeId volume_id{};
   ReplicaId sender_id{};

@@ -30,5 +30,44 @@ TEST_P(SlowCpu, ServesAgainWithinTheFailoverBoundAfterAPauseOfAllReplicas) {
   EXPECT_EQ(reader->read_bytes(0, 4).value(), "data");
 }
 
+// Each step takes so long that the node's heartbeats only just prevent an election.
+class StarvedNode : public testing::Test, protected GroupScenario {
+ protected:
+  static void starve_node(SimulatedNode& node) { node.cpu_costs = {.step = 300ms}; }
+};
+
+TEST_F(StarvedNode, HandsItsLeadershipToAVoterThatIsNotSlow) {
+  starve_node(node_a);
+  starve_node(node_b);
+
+  cluster.advance_time(6s);
+
+  EXPECT_EQ(&cluster.get_leader(volume_id), &node_c);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{2});
+  EXPECT_TRUE(write_within_failover("data"));
+  node_a.cpu_costs = node_b.cpu_costs = {};
+}
+
+TEST_F(StarvedNode, KeepsItsLeadershipIfAllVotersAreSlow) {
+  for (SimulatedNode* node : {&node_a, &node_b, &node_c}) {
+    node->cpu_costs = {.step = 200ms};
+  }
+
+  cluster.advance_time(20s);
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
+TEST_F(StarvedNode, GetsNoLeadershipFromAWriterOnItsMachine) {
+  ASSERT_OK(writer.release_attachment());
+  node_b.cpu_costs = {.step = 200ms};
+  cluster.advance_time(3s);
+
+  ASSERT_OK(cluster.attach_writer(volume_id, {}, {.colocated_node = &node_b}));
+  cluster.advance_time(2s);
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 }  // namespace
 }  // namespace ramvol::sim
