@@ -14,4 +14,22 @@ Both waits of the takeover prevent stale reads. Only a shorter attachment leaves
 That loop also had two takeovers of 10.4 and 10.5 s, at a load of 115 on 32 CPUs. In one, a further process of the recorder started 0.55 s late. In the other, the first write took 1.4 s while all links
 lost 2% of their packets. Neither came again in about 90 further runs, and both would still fail the test.
 
-Two of 114 histories had takeovers of 10.4 and 10.5 s without a stopped reader, both at a load of 115 on 32 CPUs. Their cause is unknown, and the test does not excuse them.
+## An attempt to overlap the two waits of a takeover
+
+A prototype for 0.5.0 made the leader refuse the readers' polls from 1.75 s before it would admit a waiting successor until 0.5 s after that. So no reader had a lease when the successor first wrote. These are real mounts, in one run without the prototype and two with it.
+
+| Case | Without it | With it |
+|---|---|---|
+| The reader is paused just before the successor's write: the takeover | 11.2 s | 9.2 and 9.5 s |
+| The reader and the writer are paused together, as on one machine: the takeover | 9.5 s | 9.2 and 9.4 s |
+| The reader has no fault: `FIONREAD` after the successor's acknowledged write of 11 bytes | 11 | **3, the old size**, in both runs |
+| The reader has no fault: its slowest `open` | 0.01 s | 1.1 and 1.2 s |
+
+**It was rejected, because it turns a delay after two faults into a wrong answer after one.** The kernel answers `FIONREAD` and `getcwd` by itself, and a size or a name cannot be dropped like a page. Only the writer's wait keeps them current.
+So the first write must wait for a reader that was alive a moment ago, and cannot tell it from one that has just stopped.
+
+A second design was not built. The leader would answer those polls without a lease, and the write would wait for each reader for at most the 0.5 s that remain. A reader that is 0.5 s late would then be stale, instead of one that is 1.75 s late.
+It also needs a new answer that readers of 0.4.0 do not understand, and every reader would drop all its pages at each takeover.
+
+The remaining way is an attachment of 7.75 s, which would no longer survive the 8 s of a call's timeout. So the case stays open, and the history test still reports `takeover_behind_reader` as an expected failure. It needs a reader that stops in the last 2 s of the wait.
+Nothing was tried for the NBD request, or for the two takeovers on overloaded CPUs.

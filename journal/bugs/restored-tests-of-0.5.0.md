@@ -19,3 +19,15 @@
 With the strict bound and the strict cache model, and before this release's fixes of replication, seeds 0 to 1,499 passed.
 After those fixes, seeds 5,000 to 6,999 and the 416 of `seeds.txt` had one failure. In seed 7984, a write of 1 MiB succeeds after 11.6 s. Its client sends it again after each of several crashes, and each transfer counts as progress and defers the timeout.
 That is the known issue which the loosened bound hid, so the seed has moved from `seeds.txt` to `test_write_beside_a_series_of_crashes`.
+With the handover of starved leaders, seeds 8,000 to 9,499 and the other 415 of that file passed.
+
+## Seeds that no longer show their bugs
+
+Five seeds were expected to fail, and all pass now. A seed's execution changes with the code, so that shows nothing, and at one failure in 20,000 or 100,000 seeds no search for others fitted the time. Their two tests are removed.
+
+| Seeds | Bug | State |
+|---|---|---|
+| 1213959, 1225185 | A new leader refused a successor for seconds | [Their traces](../design/simulator.md) fit [the late bound of a new replica](new-replica-delays-successor.md), which is fixed and has a scenario |
+| 1202109 | A successor moved 3.7 MB through a budget of 56 KB | Open. `test_large_write_with_the_minimal_budget` shows that kind |
+| 1219686 | No change within the bound, with clocks 20% off | The successor was admitted in time, and its first change then took over 1.4 s. That fits [the wait for a reader](consecutive-waits.md), but was not confirmed |
+| 1250250 | A change of leader during daemon crashes | Its cause is still unknown, and it stays a known issue without a test |

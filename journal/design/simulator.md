@@ -139,7 +139,7 @@ In seed 1250250, which has only daemon crashes, a leader transferred its leaders
 Seeds 1273162 and 1282568 finalize an upgrade, and a client gets `invalid_argument`. In the first, a deposed leader that was still at feature level 2 answered a request of level 3 with `kInvalid`.
 `ReaderService` takes that level from its own state, which can be stale, so the verdict should probably be a retry. Seed 1275272 is another late takeover. In 1255038, 1258885 and 1270531 one operation took 10.1 to 11.9 s. Those four were not traced, and none of these six has a test yet.
 
-The other open ones exceed a bound on time. Such a run ends at that point, so its history is not checked. No fix was attempted for the table's last four, which `test_takeover_after_several_faults` expects to fail.
+The other open ones exceed a bound on time. Such a run ends at that point, so its history is not checked. No fix was attempted for the table's last four, which a test expected to fail [until 0.5.0](../bugs/restored-tests-of-0.5.0.md#seeds-that-no-longer-show-their-bugs).
 
 **The fleet.** All 20 scenarios passed on 100 nodes with 4,000 volumes and seed 1: `upgrade-10min` at `7d76cff1`, and the others at `39e01d42`. None ended on 1,000 nodes, where a simulated second took 14 s.
 A node's rebuild took 9.9 s after its detection, and that of a rack's 968 GB took 17.5 s. The slowest operation during the ten-minute upgrade took 33 ms.

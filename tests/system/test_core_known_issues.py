@@ -6,7 +6,8 @@ from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.programs import BUILD_DIRECTORY, run_command
 
 
-@mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages")
+@mark_known_issue("a leader whose clock is too fast ends a lease before its reader drops the pages",
+                  failure="measure_lease_duration(2)")
 def test_reader_lease_with_a_doubled_clock_rate():
     run_disabled_test("sim_test", "*ReaderLease.DISABLED_OutlastsThePagesDespiteADoubled*/1")
 
@@ -31,25 +32,14 @@ def test_capped_link_on_a_seed_that_once_failed(case, seed):
 
 
 @pytest.mark.long_fault
-@mark_known_issue("on about one seed in 90, a sudden cap of a link causes an election or an error")
+@mark_known_issue("on about one seed in 90, a sudden cap of a link causes an election or an error",
+                  failure="capped_link_test.cc")
 def test_capped_link_on_a_failing_seed():
     run_capped_link(case=3, seed=75)
 
 
-@pytest.mark.long_fault
-@pytest.mark.parametrize("seed", [1202109, 1213959, 1219686, 1225185])
-@mark_known_issue("after several faults, a takeover can take over 10 s")
-def test_takeover_after_several_faults(seed):
-    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", seed)
-
-
-@pytest.mark.long_fault
-@mark_known_issue("a leader can transfer its leadership during a series of daemon crashes")
-def test_daemon_crashes_change_no_term():
-    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 1250250)
-
-
-@mark_known_issue("a series of short cuts can make a healthy link slow")
+@mark_known_issue("a series of short cuts can make a healthy link slow",
+                  failure="did not complete within timeout=10 s")
 def test_reads_beside_short_cuts():
     run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
 
@@ -65,17 +55,20 @@ def test_write_beside_a_series_of_crashes():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
 
 
-@mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast")
+@mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast",
+                  failure="get_raft_term(")
 def test_one_way_cuts_with_a_fast_clock():
     run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")
 
 
-@mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild")
+@mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild",
+                  failure="wait_until_rebuilt()")
 def test_rebuild_with_an_irreparable_page():
     run_disabled_test("sim_test", "IrreparablePage.DISABLED_DoesNotBlockARebuild")
 
 
-@mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group")
+@mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group",
+                  failure="no_quorum")
 def test_corrupt_uncommitted_entry():
     run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptUncommittedEntry")
 

@@ -47,7 +47,8 @@ def test_upgrade_during_a_burst_of_attaches_holds_no_election(start_cluster, is_
     assert list_logged_terms(cluster, "leads") - transferred_terms <= initial_terms
 
 
-@mark_known_issue("a call on a mount can wait for each of two outages in a row")
+@mark_known_issue("a call on a mount can wait for each of two outages in a row",
+                  failure="call.done()")
 def test_call_on_a_mount_ends_within_10_s_across_two_outages(cluster, writer, reader):
     (writer.path / "a").mkdir()
     (writer.path / "link").symlink_to("a/../" * 800)
@@ -62,7 +63,8 @@ def test_call_on_a_mount_ends_within_10_s_across_two_outages(cluster, writer, re
             assert call.done()
 
 
-@mark_known_issue("a request in an export's socket can wait for each of two outages in a row")
+@mark_known_issue("a request in an export's socket can wait for each of two outages in a row",
+                  failure="duration < FAILOVER_SECONDS")
 def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
     cluster.create_volume("v", kind="block", size="8MiB")
     followers = set(cluster.get_replica_nodes("v")) - {cluster.get_leader("v")}
@@ -83,7 +85,8 @@ def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
     assert duration < FAILOVER_SECONDS
 
 
-@mark_known_issue("a successor's first write can wait for both its predecessor and a paused reader")
+@mark_known_issue("a successor's first write can wait for both its predecessor and a paused reader",
+                  failure="duration < FAILOVER_SECONDS")
 def test_takeover_beside_a_paused_reader_ends_within_10_s(cluster, writer, reader):
     (writer.path / "file").write_bytes(b"old")
     with (reader.path / "file").open("rb") as file, pause_processes(writer.get_processes()):
