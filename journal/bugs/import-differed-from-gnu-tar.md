@@ -6,5 +6,6 @@ An independent tester found that an import ignored the owners and times of a glo
 
 **Fix.** `parse_member_headers` reads the blocks that libarchive has consumed. The import takes the size, the pax paths, the owners and the times from it, refuses ambiguous headers, and checks that each member ends where GNU tar expects.
 A stdin that is open only for writing, which could make the import wait without end, is now refused too.
+The first version of that check crashed on a sparse map that covers the whole file, which random inputs to the fuzz target found: `archive_entry_sparse_reset` frees such a map, but keeps its pointer.
 
 **Tests.** The four tests of `TarSource` from `AppliesTheLastGlobalHeaderUnlessAMemberOverridesIt` on, and `test_import_refuses_a_standard_input_that_it_cannot_read`.

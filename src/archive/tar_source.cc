@@ -48,7 +48,12 @@ std::string_view get_member_link(const char* link, const MemberHeaders& headers)
   return find_pax_value(headers.records, "linkpath").value_or(get_member_text(link));
 }
 
-std::uint64_t count_sparse_data_bytes(archive_entry* member) {
+// libarchive frees a map that covers the whole file when it counts the regions. A reset before that
+// would keep a pointer to it.
+std::uint64_t count_sparse_data_bytes(archive_entry* member, bool has_data) {
+  if (archive_entry_sparse_count(member) == 0) {
+    return has_data ? archive_entry_size(member) : 0;
+  }
   std::uint64_t byte_count = 0;
   archive_entry_sparse_reset(member);
   for (la_int64_t offset = 0, length = 0;
@@ -313,8 +318,9 @@ class TarReader {
       data_bytes += length;
       end_offset = offset + static_cast<la_int64_t>(length);
     }
-    if (const std::uint64_t expected_bytes =
-            headers_.is_sparse ? count_sparse_data_bytes(member) : headers_.stored_bytes;
+    if (const std::uint64_t expected_bytes = headers_.is_sparse
+                                                 ? count_sparse_data_bytes(member, data_bytes > 0)
+                                                 : headers_.stored_bytes;
         data_bytes < expected_bytes) {
       return make_error(ErrorCode::kInvalidArgument, "it has {} of its {} bytes of data",
                         data_bytes, expected_bytes);

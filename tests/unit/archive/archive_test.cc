@@ -189,6 +189,7 @@ TEST(TarSource, ReadsNamesAndSizesAsGnuTarDoes) {
   for (const std::string& members :
        {replace_field(gnu_file, tar_field::kSparseFileSize.offset, "7777"),
         make_pax_header({{"SCHILY.realsize", "99"}}) + file,
+        make_pax_header({{"GNU.sparse.size", "4"}, {"GNU.sparse.map", "0,4"}}) + file,
         make_member('L', "long", "other") + make_pax_header({{"path", "file"}}) + file}) {
     EXPECT_EQ(import_and_read(members), (TreeContents{{"/file", "data"}}));
   }
@@ -215,6 +216,7 @@ TEST(TarSource, RefusesHeadersThatProgramsReadDifferently) {
       {replace_field(gnu_file, tar_field::kSparseMap.offset, "000000000001000000000003"), "map"},
       {make_sparse_header("0,2,8,2") + file, "sparse map"},
       {make_sparse_header("0,8") + file, "4 of its 8 bytes"},
+      {make_sparse_header("0,99") + file, "4 of its 99 bytes"},
       {make_sparse_header("0,0") + make_member('0', "a", make_member('0', "b")), "sparse map"},
   };
   for (const auto& [members, expected_text] : cases) {
