@@ -12,6 +12,7 @@ The last fix repeats a failed attempt with one more condition, the foreign walk.
 To refuse every inner mount, as a staged output does, would leave no directory for a job that builds a root file system.
 
 **Cost.** A job fails needlessly if it replaces a link twice with the same target within one check, or if it unmounts through a descriptor beside another process's `df`.
+An independent tester found a third case: without inotify, a `chmod` that keeps the mode, beside a new entry in the parent, has the times of a rename. The fix stays, because a missed rename publishes a wrong tree.
 
 ## What stays open
 

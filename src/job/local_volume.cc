@@ -1,7 +1,9 @@
 #include "job/local_volume.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -12,19 +14,28 @@
 
 namespace ramvol {
 
+namespace {
+
+// A file on FUSE could take the quota of an outer job's volume.
+bool can_hold_file(const std::string& directory, std::uint64_t size_bytes) {
+  struct statfs status{};
+  rlimit limit{};
+  return statfs(directory.c_str(), &status) == 0 && status.f_type != FUSE_SUPER_MAGIC &&
+         status.f_bavail * status.f_frsize >= size_bytes && getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
+         limit.rlim_cur / 2 >= size_bytes;
+}
+
+}  // namespace
+
 // The kernel can evict the pages of a file on a disk.
 Result<std::shared_ptr<LocalVolume>> LocalVolume::create(Runtime& runtime, const VolumeRoute& route,
                                                          const std::string& directory) {
   const HostSettings host = read_host_settings();
+  const std::uint64_t size_bytes = route.parameters.size_bytes;
   FileDescriptor file;
-  if (route.parameters.size_bytes > std::min(host.memory_limit_bytes, host.memory_high_bytes) / 4) {
+  if (size_bytes > std::min(host.memory_limit_bytes, host.memory_high_bytes) / 4 &&
+      can_hold_file(directory, size_bytes)) {
     file.reset(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
-  }
-  if (!file.is_valid()) {
-    file.reset(memfd_create("ramvol-cache", MFD_CLOEXEC));
-  }
-  if (!file.is_valid()) {
-    return make_system_error("create the file of a local cache");
   }
   return std::make_shared<LocalVolume>(runtime, route, std::move(file));
 }
@@ -43,8 +54,13 @@ Result<void> LocalVolume::write_piece(const Piece& piece, const std::byte* data)
       free_offsets_.pop_back();
     }
   }
-  errno = ENOSPC;  // The cause of a short write, which does not set errno.
   const off_t offset = page->second + static_cast<off_t>(is_new ? 0 : piece.offset);
+  if (!file_.is_valid()) {
+    heap_pages_.resize(pages_.size() + free_offsets_.size());
+    std::ranges::copy(bytes, find_heap_bytes(offset));
+    return {};
+  }
+  errno = ENOSPC;  // The cause of a short write, which does not set errno.
   return pwrite(file_.get(), bytes.data(), bytes.size(), offset) == std::ssize(bytes)
              ? Result<void>()
              : make_system_error("write the file of a local cache");
@@ -94,9 +110,12 @@ void LocalVolume::read_since_async(ReadRequest request,
         data.resize(data_offset + piece.length);
         if (const auto page = pages_.find(piece.key); page != pages_.end()) {
           const off_t offset = page->second + static_cast<off_t>(piece.offset);
-          if (std::cmp_not_equal(pread(file_.get(), &data[data_offset], piece.length, offset),
-                                 piece.length) &&
-              file_result_) {
+          if (!file_.is_valid()) {
+            std::copy_n(find_heap_bytes(offset), piece.length, &data[data_offset]);
+          } else if (std::cmp_not_equal(
+                         pread(file_.get(), &data[data_offset], piece.length, offset),
+                         piece.length) &&
+                     file_result_) {
             file_result_ = make_system_error("read the file of a local cache");
           }
         }

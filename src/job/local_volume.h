@@ -1,7 +1,9 @@
-// A private volume in an unnamed local file, for a cache that the cluster cannot provide. It starts
-// empty, has the quota of a clone, and ends with the process. Not thread-safe.
+// A private volume on the heap or in an unnamed file, for a cache that the cluster cannot provide.
+// It starts empty, has the quota of a clone, and ends with the process. Not thread-safe.
 #pragma once
 
+#include <array>
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -15,8 +17,8 @@ namespace ramvol {
 
 class LocalVolume : public ClockedVolumeIo {
  public:
-  // Takes only the name and the size from `route`. The file is in memory, unless that could exceed
-  // a memory limit and the file system of `directory` can hold it. `directory` may be empty.
+  // Takes only the name and the size from `route`. The pages are on the heap, unless they could
+  // exceed a memory limit and the file system of `directory` can hold it. `directory` may be empty.
   static Result<std::shared_ptr<LocalVolume>> create(Runtime& runtime, const VolumeRoute& route,
                                                      const std::string& directory);
 
@@ -45,6 +47,9 @@ class LocalVolume : public ClockedVolumeIo {
 
  private:
   [[nodiscard]] std::uint64_t get_used_bytes() const { return pages_.size() * kPageSize; }
+  std::byte* find_heap_bytes(off_t offset) {
+    return &heap_pages_[offset / kPageSize][offset % kPageSize];
+  }
   Result<void> write_piece(const Piece& piece, const std::byte* data);
   Result<void> apply_operation(const WriteBatch::Operation& operation);
 
@@ -52,8 +57,9 @@ class LocalVolume : public ClockedVolumeIo {
   TimerQueue timers_;
   AttachmentInfo info_;
   FileDescriptor file_;
-  std::map<PageKey, off_t> pages_;  // The offset of each in file_.
-  Result<void> file_result_;        // Its first error fails all later calls.
+  std::deque<std::array<std::byte, kPageSize>> heap_pages_;  // In place of an invalid file_.
+  std::map<PageKey, off_t> pages_;                           // The offset of each in file_.
+  Result<void> file_result_;  // Its first error fails all later calls.
   std::vector<off_t> free_offsets_;
   std::uint64_t log_index_ = 1;
 };

@@ -7,6 +7,10 @@ import pytest
 from harness.files import requires_root
 from harness.programs import EXIT_CODES
 
+# The files of a limit, in both versions of cgroups.
+LIMIT_MEMORY = """mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
+echo 900000000 | tee /sys/fs/cgroup/memory.max > /sys/fs/cgroup/memory/memory.limit_in_bytes"""
+
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -55,11 +59,7 @@ def test_job_waits_2_s_for_its_cache_by_default(cluster):
 def test_local_cache_that_could_exceed_a_memory_limit_is_a_file_beneath_its_directory(cluster):
     cluster.run("tenant", "create", "team", "--quota", "4MiB")
     tenant = cluster.use_tenant("team")
-    # The files of a limit, in both versions of cgroups.
-    tenant.command_prefix = ["unshare", "--mount", "sh", "-ec", """
-        mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
-        echo 900000000 | tee /sys/fs/cgroup/memory.max > /sys/fs/cgroup/memory/memory.limit_in_bytes
-        exec "$@" """, "sh"]
+    tenant.command_prefix = ["unshare", "--mount", "sh", "-ec", f'{LIMIT_MEMORY}; exec "$@"', "sh"]
     script = """head -c 32M /dev/urandom > old; sync old; rm old; seq 2000000 > new; sync new
         stat -L -c '%d %s' $(find /proc/${RAMVOL_JOB_IDS%%.*}/fd -lname "$0/#*")
         test "$(seq 2000000 | cksum)" = "$(dd if=new iflag=direct bs=1M status=none | cksum)" """
@@ -67,6 +67,20 @@ def test_local_cache_that_could_exceed_a_memory_limit_is_a_file_beneath_its_dire
     assert result.returncode == 0, result.stderr
     device, size = map(int, result.stdout.split())
     assert device == cluster.directory.stat().st_dev and size > 0
+
+
+@requires_root
+@pytest.mark.parametrize("obstacle", ["ulimit -f 2000", "mount -t tmpfs -o size=1M none $0"])
+def test_local_cache_is_in_memory_if_no_file_can_hold_it(cluster, tmp_path, obstacle):
+    cluster.run("tenant", "create", "team", "--quota", "4MiB")
+    tenant = cluster.use_tenant("team")
+    tenant.command_prefix = [
+        "unshare", "--mount", "sh", "-ec", f'{LIMIT_MEMORY}; {obstacle}; exec "$@"', tmp_path
+    ]
+    script = """for index in $(seq 20); do seq 100000 > $0/$index; done; sync $0/1; sleep 1.5
+        test "$(seq 100000 | cksum)" = "$(dd if=$0/1 iflag=direct bs=1M status=none | cksum)" """
+    tenant.run("run", "--cache", f"main:{tmp_path}/cache:size=1GiB", "--", "sh", "-ec", script,
+               tmp_path / "cache")
 
 
 def test_only_a_required_cache_fails_a_job_for_lack_of_space(cluster):

@@ -333,7 +333,10 @@ def test_job_fails_after_an_undone_rename_while_run_was_paused(cluster, tmp_path
         "without inotify, a change of a directory's entries hides its undone rename",
         failure="assert 0 == 1",
     )),
-], ids=["other-changes", "hidden-rename"])
+    pytest.param("for index in $(seq 30); do chmod u+w old; touch $index; sleep 0.01; done", 0,
+                 marks=mark_known_issue("without inotify, a chmod can be taken for a rename",
+                                        failure="was moved")),
+], ids=["other-changes", "hidden-rename", "unchanged-mode"])
 def test_job_without_inotify_tells_a_rename_from_other_changes(
     cluster, tmp_path, script, expected_code
 ):
