@@ -1,6 +1,7 @@
 """A cache never blocks a job, and a prefix selects only a version that the job can trust."""
 
 import json
+import shutil
 
 import pytest
 
@@ -169,6 +170,8 @@ def test_job_whose_version_stalls_runs_on_an_empty_directory(start_cluster):
     # The version is only on nodes that do not vote in the root group, and its clone only on those
     # that do. The root takes seconds to find that the version is unavailable.
     cluster, added_nodes = start_cluster(5, "64MiB"), ["node-5", "node-6", "node-7"]
+    # The job's seeds are the voters: a paused seed could take its `--cache-timeout` as a gateway.
+    job = cluster.use_config(shutil.copy(cluster.config_path, cluster.make_path("voters.toml")))
     voter_volumes = fill_nodes()
     for name in added_nodes:
         cluster.start_node(name)
@@ -179,7 +182,7 @@ def test_job_whose_version_stalls_runs_on_an_empty_directory(start_cluster):
     cluster.run("volume", "create", "large", "--size", "30MiB")
     cluster.run("volume", "delete", *voter_volumes)
     with cluster.pause_daemons(*added_nodes):
-        result, cache = run_script(cluster, "main", "ls", "size=16MiB", "--cache-timeout", "1s")
+        result, cache = run_script(job, "main", "ls", "size=16MiB", "--cache-timeout", "1s")
     assert (result.returncode, result.stdout, cache["published"]) == (0, b"", False), result.stderr
     assert b"key=main is an empty local directory" in result.stderr
     assert b"no read of the version's metadata has completed within 1s" in result.stderr
