@@ -190,6 +190,7 @@ the code of its time; [docs](../docs) describe the current product.
 
 One entry for each: how it was found, its cause, its fix and its test.
 
+- [One broken path deleted a sealed volume under its reader](bugs/broken-path-ends-reader-renewals.md)
 - [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
 - [An import gave another tree than GNU tar](bugs/import-differed-from-gnu-tar.md)

@@ -45,7 +45,7 @@ The upgrade from 0.4.0 itself runs at level 3. The first guess was that idle lin
 | **On one connection, one path at a time** | 766 | 160 for 6 s, and then 0 | No election |
 
 An ordinary call probes all members after 200 ms, and each link adds a control connection and proxies. That suits a write, but a renewal has 7 s, and any other reader's renewal holds the volume too.
-It remains the last resort for a volume with a known ttl, where a lapse would cost the volume.
+It remains the last resort after 5 s. A first version kept that for volumes with a known ttl, and [lost volumes](../bugs/broken-path-ends-reader-renewals.md).
 
 ## Idle links
 
@@ -61,7 +61,8 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 ## What remains
 
 - **Clients of 0.4.0** still cause the storm, so the changelog has them upgraded first. Until the finalization, each new reader keeps one connection.
-- **A ttl that is known** makes readers without a node's help use ordinary calls after 5 s, which can start a storm at a slow group.
+- **Readers without a node's help** use ordinary calls once their renewal is 5 s old, which can start a storm at a group that is silent for that long.
+- A delegate that no member answers uses no proxy outside the group for 20 s. That can lose a volume only if a short ttl is added during that fault.
 - **With a token for each job**, each job is its own delegate. It then opens one connection every 2 to 3 s to a silent group, and the node sends one renewal for each job.
 - **A paused or dead node** makes all readers of its machine renew by themselves. So does the standby thread of a reader whose main thread is late by about 0.75 s.
 - **A job that starts while its node is silent** knows only the seeds, which are usually the root's voters.

@@ -9,30 +9,29 @@
 namespace ramvol {
 namespace {
 
-// Three voters get their turn within one attachment, which is all the time after an outage.
 constexpr Duration kRenewalConnectTimeout = 1500ms;
 constexpr Duration kRenewalAnswerTimeout = 2500ms;
-// Before the next path, in the first round and in later ones. A round with one silent voter, which
-// is tried twice, then takes at most 9 s.
+// Before the next voter, in the first round and in later ones.
 constexpr Duration kMaxFirstPathDelay = 400ms;
 constexpr Duration kMaxPathDelay = 1s;
-constexpr std::size_t kFirstRoundFailureCount = 4;
+constexpr std::size_t kFirstRoundFailureCount = 3;
 // A restart closes the connections of all readers at once. Each reconnects at a random time before
 // its latest renewal has this age.
 constexpr Duration kMaxReconnectAge = 6s;
-// A call on the channel tries all paths at once, and looks up the route. It is the last resort
-// before a known ttl starts. Otherwise it is only for a volume that has moved or is deleted.
+// A call on the channel tries all members and proxies at once, and looks up the route. It starts at
+// this age of the latest renewal, but after the first attempt has had some time.
 constexpr Duration kUrgentCallAge = 5s;
+constexpr Duration kMinCallDelay = 1s;
 constexpr Duration kRouteCallInterval = 20s;
 
 }  // namespace
 
-void DirectRenewer::start_renewals(Time confirmed_time) {
+void DirectRenewer::start_renewals(Time confirmed_time, bool is_delegate) {
+  is_delegate_ = is_delegate;
   if (is_volume_deleted_ || std::exchange(is_running_, true)) {
     return;
   }
   confirmed_time_ = std::max(confirmed_time_, confirmed_time);
-  call_time_ = runtime_.get_time();
   send_renewal();
 }
 
@@ -40,12 +39,14 @@ void DirectRenewer::stop_renewals() {
   is_running_ = false;
   failure_count_ = 0;
   dispatcher_.cancel_timer(timer_id_);
+  dispatcher_.cancel_timer(call_timer_id_);
   close_connection();
 }
 
-void DirectRenewer::start_timer(Duration delay, void (DirectRenewer::*handler)()) {
-  dispatcher_.cancel_timer(timer_id_);
-  timer_id_ =
+void DirectRenewer::start_timer(TimerId& timer_id, Duration delay,
+                                void (DirectRenewer::*handler)()) {
+  dispatcher_.cancel_timer(timer_id);
+  timer_id =
       dispatcher_.start_timer(runtime_.get_time() + delay, [weak_self = weak_from_this(), handler] {
         if (const auto self = weak_self.lock()) {
           (self.get()->*handler)();
@@ -61,15 +62,22 @@ void DirectRenewer::send_renewal() {
   if (runtime_.find_credential_error() != nullptr) {
     return stop_renewals();
   }
+  if (failure_count_ == 0) {
+    has_member_answered_ = false;
+    call_time_ = runtime_.get_time();
+    start_timer(call_timer_id_,
+                std::max(confirmed_time_ + kUrgentCallAge - call_time_, kMinCallDelay),
+                &DirectRenewer::submit_overdue_call);
+  }
   const VolumeRoute& route = channel_->get_route();
   const Member* target = route.configuration.find_member(target_id_);
   if (target == nullptr) {
-    return try_next_path(/*has_answered=*/false);
+    return try_next_voter();
   }
   if (connection_id_ == kNoConnection) {
     const FlowOptions options{runtime_.is_local_address(target->address), /*is_control=*/true};
     connection_id_ = connect_path(
-        runtime_, {target->address, proxy_address_},
+        runtime_, {target->address},
         {get_record_bytes(Hello{.receiver = target->incarnation}), get_record_bytes(options)},
         *this);
     dispatcher_.get_flow().add_connection(connection_id_, options);
@@ -81,26 +89,27 @@ void DirectRenewer::send_renewal() {
   send_time_ = runtime_.get_time();
   runtime_.send(connection_id_, FrameType::kClientRequest,
                 {get_record_bytes(request), get_key_bytes(route.volume_key)}, {});
-  start_timer(kRenewalConnectTimeout, &DirectRenewer::check_connect_timeout);
+  start_timer(timer_id_, kRenewalConnectTimeout, &DirectRenewer::check_connect_timeout);
 }
 
 // An accepted connection may only wait behind other handshakes, and so would the next one.
 void DirectRenewer::check_connect_timeout() {
   if (runtime_.is_connecting(connection_id_)) {
-    return handle_silence();
+    return try_next_voter();
   }
-  submit_call_if_overdue();
-  start_timer(kRenewalAnswerTimeout - kRenewalConnectTimeout, &DirectRenewer::handle_silence);
+  start_timer(timer_id_, kRenewalAnswerTimeout - kRenewalConnectTimeout,
+              &DirectRenewer::try_next_voter);
 }
 
 void DirectRenewer::handle_frame(ConnectionId connection_id, const Frame& frame) {
   dispatcher_.get_flow().receive_frame(connection_id, frame);
+  has_member_answered_ = true;
   Bytes body = frame.body;
   if (frame.type == FrameType::kHello) {
     const Member* target = channel_->get_route().configuration.find_member(target_id_);
     if (target == nullptr ||
         consume_record<Hello>(body).value_or(Hello{}).sender != target->incarnation) {
-      try_next_path(/*has_answered=*/true);
+      try_next_voter();
     }
     return;
   }
@@ -112,64 +121,42 @@ void DirectRenewer::handle_frame(ConnectionId connection_id, const Frame& frame)
     channel_->update_route(consume_configuration(body).value_or(Configuration{}));
   }
   if (response->verdict != Verdict::kOk) {
-    return try_next_path(/*has_answered=*/true);
+    return try_next_voter();
   }
-  confirmed_time_ = call_time_ = *std::exchange(send_time_, std::nullopt);
+  dispatcher_.cancel_timer(call_timer_id_);
+  confirmed_time_ = *std::exchange(send_time_, std::nullopt);
   feature_level_ = response->feature_level;
   failure_count_ = 0;
-  start_timer(confirmed_time_ + kRenewalInterval - runtime_.get_time(),
+  start_timer(timer_id_, confirmed_time_ + kRenewalInterval - runtime_.get_time(),
               &DirectRenewer::send_renewal);
 }
 
 void DirectRenewer::handle_close(ConnectionId /*connection_id*/, CloseReason /*reason*/) {
   if (send_time_) {
-    return try_next_path(/*has_answered=*/false);
+    return try_next_voter();
   }
   close_connection();
-  start_timer(generate_delay(confirmed_time_ + kMaxReconnectAge - runtime_.get_time()),
+  start_timer(timer_id_, generate_delay(confirmed_time_ + kMaxReconnectAge - runtime_.get_time()),
               &DirectRenewer::send_renewal);
 }
 
-void DirectRenewer::try_next_path(bool has_answered) {
-  mark_rare_branch("client.renew_on_next_path");
+void DirectRenewer::try_next_voter() {
+  mark_rare_branch("client.renew_at_next_voter");
   close_connection();
-  submit_call_if_overdue();
   const Configuration& configuration = channel_->get_route().configuration;
   const auto members = configuration.get_members();
-  const auto is_untried = [this](const Member& member) {
-    return member.is_voter() && std::ranges::count(tried_ids_, member.replica_id) == 0;
-  };
-  const auto start_round = [this] {
-    tried_ids_.clear();
-    silent_ids_.clear();
-    answering_address_.reset();
-  };
-  if (failure_count_++ == 0) {
-    start_round();
-  }
-  const Member* target = configuration.find_member(target_id_);
-  if (!std::exchange(proxy_address_, std::nullopt) && target != nullptr) {
-    tried_ids_.push_back(target_id_);
-    if (has_answered) {
-      answering_address_ = target->address;
-    } else {
-      silent_ids_.push_back(target_id_);
+  const auto target_index = static_cast<std::size_t>(
+      std::ranges::find(members, target_id_, &Member::replica_id) - members.begin());
+  for (std::size_t offset = 1; offset <= members.size(); ++offset) {
+    if (const Member& member = members[(target_index + offset) % members.size()];
+        member.is_voter()) {
+      target_id_ = member.replica_id;
+      break;
     }
   }
-  if (std::ranges::none_of(members, is_untried) && answering_address_ && !silent_ids_.empty()) {
-    proxy_address_ = answering_address_;
-    target_id_ = silent_ids_.front();
-    silent_ids_.pop_front();
-  } else {
-    if (std::ranges::none_of(members, is_untried)) {
-      start_round();
-    }
-    const auto member = std::ranges::find_if(members, is_untried);
-    target_id_ = member != members.end() ? member->replica_id : kNoReplica;
-  }
-  start_timer(generate_delay(failure_count_ <= kFirstRoundFailureCount ? kMaxFirstPathDelay
-                                                                       : kMaxPathDelay),
-              &DirectRenewer::send_renewal);
+  const Duration max_delay =
+      ++failure_count_ <= kFirstRoundFailureCount ? kMaxFirstPathDelay : kMaxPathDelay;
+  start_timer(timer_id_, generate_delay(max_delay), &DirectRenewer::send_renewal);
 }
 
 void DirectRenewer::close_connection() {
@@ -178,25 +165,24 @@ void DirectRenewer::close_connection() {
   send_time_.reset();
 }
 
-void DirectRenewer::submit_call_if_overdue() {
+// A reader by itself does not learn of a ttl that is added, so it must assume one. A delegate does,
+// and while no member answers it, the node's own attempts are as good as a call.
+void DirectRenewer::submit_overdue_call() {
   const Time now = runtime_.get_time();
-  const bool is_urgent =
-      channel_->get_route().parameters.ttl > 0s && now - confirmed_time_ >= kUrgentCallAge;
-  if ((!is_urgent && now - call_time_ < kRouteCallInterval) ||
-      std::exchange(has_open_call_, true)) {
-    return;
+  if (is_delegate_ && !has_ttl_ && !has_member_answered_ && now - call_time_ < kRouteCallInterval) {
+    return start_timer(call_timer_id_, kMaxFirstPathDelay, &DirectRenewer::submit_overdue_call);
   }
   call_time_ = now;
-  const auto handle_reply = [weak_self = weak_from_this(), now](const Call&,
-                                                                const Result<Reply>& reply) {
+  start_timer(call_timer_id_, kRenewalInterval, &DirectRenewer::submit_overdue_call);
+  const auto handle_reply = [weak_self = weak_from_this()](const Call&,
+                                                           const Result<Reply>& reply) {
     const auto self = weak_self.lock();
     if (!self) {
       return;
     }
-    self->has_open_call_ = false;
     const Result<Reply> result = check_verdict(self->channel_->get_route(), reply);
     if (result) {
-      self->confirmed_time_ = std::max(self->confirmed_time_, now);
+      self->has_member_answered_ = true;
     } else if (result.error().code == ErrorCode::kNotFound) {
       self->is_volume_deleted_ = true;
       self->stop_renewals();

@@ -1,10 +1,10 @@
 // Keeps the read attachment of a sealed volume without the help of a node
 // (docs/design/node-renewals.md). Thousands of idle readers may do so at the same replicas, and a
 // Channel would answer their silence with connections to all members and proxies. So this has one
-// connection at most, and tries one path at a time.
+// connection at most, and tries one voter at a time. Only a renewal that is overdue also uses the
+// Channel.
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "client/channel.h"
@@ -22,9 +22,10 @@ class DirectRenewer final : public std::enable_shared_from_this<DirectRenewer>,
   DirectRenewer& operator=(const DirectRenewer&) = delete;
 
   // Renews now and from then on, unless it does so already. `confirmed_time` is the send time of
-  // the attachment's latest confirmed renewal.
-  void start_renewals(Time confirmed_time);
+  // the attachment's latest confirmed renewal. A delegate's node keeps trying too.
+  void start_renewals(Time confirmed_time, bool is_delegate = false);
   void stop_renewals();
+  void record_ttl(Duration ttl) { has_ttl_ = ttl > 0s; }
 
   // Returns that of the group, as of the latest confirmation, or 0.
   [[nodiscard]] std::uint32_t get_feature_level() const { return feature_level_; }
@@ -33,37 +34,34 @@ class DirectRenewer final : public std::enable_shared_from_this<DirectRenewer>,
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
-  void start_timer(Duration delay, void (DirectRenewer::*handler)());
+  void start_timer(TimerId& timer_id, Duration delay, void (DirectRenewer::*handler)());
   Duration generate_delay(Duration limit);
   void send_renewal();
   void check_connect_timeout();
-  void handle_silence() { try_next_path(/*has_answered=*/false); }
-  void try_next_path(bool has_answered);
+  void try_next_voter();
   void close_connection();
-  void submit_call_if_overdue();
+  void submit_overdue_call();
 
   Dispatcher& dispatcher_;
   Runtime& runtime_ = dispatcher_.get_runtime();
   std::shared_ptr<Channel> channel_;
   bool is_running_ = false;
+  bool is_delegate_ = false;
   bool is_volume_deleted_ = false;
+  bool has_ttl_ = channel_->get_route().parameters.ttl > 0s;
   TimerId timer_id_;
-  Time confirmed_time_{};
+  Time confirmed_time_{};  // Without the calls on the channel.
   std::uint32_t feature_level_ = 0;
 
   ReplicaId target_id_ = channel_->get_route().leader_hint;
-  std::optional<Address> proxy_address_;
   ConnectionId connection_id_{};
   std::optional<Time> send_time_;  // Of the unanswered renewal.
 
-  // A round tries each voter directly, and then the silent ones through one that has answered.
-  std::size_t failure_count_ = 0;  // Since the last confirmation.
-  std::vector<ReplicaId> tried_ids_;
-  std::deque<ReplicaId> silent_ids_;
-  std::optional<Address> answering_address_;
-
-  bool has_open_call_ = false;
-  Time call_time_{};  // Of the latest call on the channel, or of the start.
+  // These apply from the first attempt of a renewal until its confirmation.
+  std::size_t failure_count_ = 0;
+  bool has_member_answered_ = false;
+  TimerId call_timer_id_;
+  Time call_time_{};  // Of the latest call on the channel, or of that first attempt.
 };
 
 }  // namespace ramvol

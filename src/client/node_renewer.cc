@@ -60,7 +60,9 @@ void NodeRenewer::handle_poll_reply(Time send_time, const Reply* reply) {
   Bytes trailer = reply->trailer;
   const auto configuration = consume_configuration(trailer);
   const auto age = consume_record<Duration>(trailer);
-  if (verdict == NodeRenewalVerdict::kConfirmed && configuration && age) {
+  const auto ttl = consume_record<Duration>(trailer);
+  if (verdict == NodeRenewalVerdict::kConfirmed && configuration && age && ttl) {
+    direct_renewer_->record_ttl(*ttl);
     channel_->update_route(*configuration);
     direct_renewer_->stop_renewals();
     confirmed_time_ = send_time - *age;
@@ -69,7 +71,7 @@ void NodeRenewer::handle_poll_reply(Time send_time, const Reply* reply) {
   } else if (verdict == NodeRenewalVerdict::kHasDelegate) {
     direct_renewer_->stop_renewals();
   } else {
-    direct_renewer_->start_renewals(confirmed_time_);
+    direct_renewer_->start_renewals(confirmed_time_, verdict == NodeRenewalVerdict::kDelegated);
   }
 }
 

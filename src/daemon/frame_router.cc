@@ -216,8 +216,11 @@ void FrameRouter::handle_forwarded_renewal(ConnectionId connection_id, Bytes bod
                               {.volume_id = renewal->volume_id, .volume_key = renewal->volume_key},
                               to_string_view(body));
   if (Replica* replica = is_allowed ? replicas_.activate_replica(renewal->volume_id) : nullptr) {
+    CallTag tag = renewal->tag;
+    tag.channel_id =
+        static_cast<std::uint64_t>(replica->get_store().identity->parameters.ttl.count());
     return replica->handle_request(
-        {.connection_id = connection_id, .tag = renewal->tag, .has_read_only_token = true},
+        {.connection_id = connection_id, .tag = tag, .has_read_only_token = true},
         {.volume_id = renewal->volume_id, .type = RequestType::kRenewReader}, {}, {});
   }
   const ClientResponse response{.tag = renewal->tag,

@@ -27,10 +27,11 @@ std::optional<std::uint64_t> RenewalService::find_or_add_renewal(const RenewalKe
 }
 
 void RenewalService::handle_poll(const CachedReadRequest& input) {
-  const auto send_response = [&](Verdict verdict, Bytes configuration = {}, Bytes age = {}) {
+  const auto send_response = [&](Verdict verdict, Bytes configuration = {}, Bytes age = {},
+                                 Bytes ttl = {}) {
     const ClientResponse response{.tag = input.request.tag, .verdict = verdict};
     runtime_.send(input.connection_id, FrameType::kClientResponse,
-                  {get_record_bytes(response), configuration, age}, {});
+                  {get_record_bytes(response), configuration, age, ttl}, {});
   };
   Bytes trailer = input.trailer;
   const auto replica_nodes = consume_record<ReplicaNodes>(trailer);
@@ -52,7 +53,7 @@ void RenewalService::handle_poll(const CachedReadRequest& input) {
   renewal.poll_time = now;
   if (now - kRenewalInterval < renewal.confirmed_time) {
     send_response(NodeRenewalVerdict::kConfirmed, get_record_bytes(renewal.configuration),
-                  get_record_bytes(now - renewal.confirmed_time));
+                  get_record_bytes(now - renewal.confirmed_time), get_record_bytes(renewal.ttl));
   } else {
     send_response(advance_renewal(*renewal_id, renewal, input.connection_id));
   }
@@ -127,6 +128,7 @@ void RenewalService::handle_link_frame(Incarnation /*node*/, const Frame& frame)
   mark_rare_branch("node_renewal.confirm");
   renewal.confirmed_time = send_time;
   renewal.configuration = consume_configuration(trailer).value_or(Configuration{});
+  renewal.ttl = Duration(static_cast<Duration::rep>(response->tag.channel_id));
   renewal.due_time.reset();
   renewal.next_send_time = {};
   renewal.is_denied = false;

@@ -8,8 +8,8 @@ namespace ramvol {
 
 // The verdicts of a kPollNodeRenewal. Any other one makes the reader renew by itself.
 struct NodeRenewalVerdict {
-  // Followed by the volume's Configuration, and by the Duration since the node has sent its latest
-  // confirmed renewal.
+  // Followed by the volume's Configuration, the Duration since the node has sent its latest
+  // confirmed renewal, and the volume's ttl.
   static constexpr Verdict kConfirmed = Verdict::kOk;
   static constexpr Verdict kPending = Verdict::kRetry;  // The node's renewal has just started.
   // The node's renewal is late, so this reader renews for all that have its credential.
@@ -21,7 +21,8 @@ struct NodeRenewalVerdict {
 inline constexpr Duration kNodeRenewalPollInterval = 500ms;
 
 // The body of a kForwardedRenewal. It is followed by the reader's ticket, or by nothing if the
-// reader holds the cluster secret. The replica answers it like a kRenewReader.
+// reader holds the cluster secret. The replica answers it like a kRenewReader, with the
+// nanoseconds of the volume's ttl as the tag's channel_id.
 struct ForwardedRenewal {
   CallTag tag;
   VolumeId volume_id{};

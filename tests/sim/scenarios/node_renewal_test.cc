@@ -157,6 +157,19 @@ TEST_F(NodeRenewals, PassToAnotherReaderIfTheDelegateIsPaused) {
   network.heal_partitions();
 }
 
+TEST_F(NodeRenewals, LetTheDelegateReachTheLeaderThroughAFollower) {
+  cut_node_from_cluster();
+  for (const Attachment& reader : readers) {
+    network.partition_hosts(reader.get_client(), *replicas[0]);
+  }
+  set_short_ttl();
+
+  cluster.advance_time(25s);
+
+  EXPECT_FALSE(is_retired());
+  network.heal_partitions();
+}
+
 TEST_F(NodeRenewals, TellTheReadersWhereTheirVolumeHasMoved) {
   for (const SimulatedNode* replica : replicas) {
     ASSERT_OK(call_root(&RootClient::drain_node, replica->get_name(), true));
@@ -309,11 +322,11 @@ TEST_F(DirectRenewals, ReconnectOnceAfterARestartAndNotAllAtOnce) {
   EXPECT_THAT(remote_connection_counts, testing::Each(testing::Pair(testing::_, 1)));
 }
 
-TEST_F(DirectRenewals, HaveOneConnectionToASilentGroup) {
+TEST_F(DirectRenewals, HaveOneConnectionWhileTheGroupIsBrieflySilent) {
   std::ranges::for_each(replicas, [](SimulatedNode* replica) { replica->pause_host(); });
 
   std::size_t max_connection_count = 0;
-  for (int step = 0; step < 120; ++step) {
+  for (int step = 0; step < 20; ++step) {
     cluster.advance_time(100ms);
     max_connection_count = std::max(max_connection_count, count_remote_connections());
   }
@@ -333,11 +346,30 @@ TEST_F(DirectRenewals, FindTheSuccessorOfALostLeader) {
   expect_short_ttl_not_to_end();
 }
 
-TEST_F(DirectRenewals, ReachTheLeaderThroughTheOnlyReachableFollower) {
+// The parameter is the index of the follower that cannot forward to the leader.
+class DirectRenewalsOnBrokenPath : public DirectRenewals,
+                                   public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Followers, DirectRenewalsOnBrokenPath, testing::Values(1, 2));
+
+TEST_P(DirectRenewalsOnBrokenPath, ReachTheLeaderThroughTheOnlyReachableFollower) {
   for (const Attachment& reader : readers) {
     network.partition_hosts(reader.get_client(), leader);
-    network.partition_hosts(reader.get_client(), *replicas[1]);
+    network.partition_hosts(reader.get_client(), *replicas[GetParam()]);
   }
+  expect_short_ttl_not_to_end();
+}
+
+// As if that follower were on the readers' machine.
+TEST_P(DirectRenewalsOnBrokenPath, ReachTheLeaderThroughTheOnlyFollowerThatForwards) {
+  for (const Attachment& reader : readers) {
+    network.partition_hosts(reader.get_client(), leader);
+  }
+  network.set_frame_filter([this](const Host& source, const Host& target, const Frame& frame) {
+    const bool is_dropped =
+        &source == replicas[GetParam()] && &target == &leader && frame.type == FrameType::kHello;
+    return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
   expect_short_ttl_not_to_end();
 }
 
