@@ -31,3 +31,5 @@ Five seeds were expected to fail, and all pass now. A seed's execution changes w
 | 1202109 | A successor moved 3.7 MB through a budget of 56 KB | Open. `test_large_write_with_the_minimal_budget` shows that kind |
 | 1219686 | No change within the bound, with clocks 20% off | The successor was admitted in time, and its first change then took over 1.4 s. That fits [the wait for a reader](consecutive-waits.md), but was not confirmed |
 | 1250250 | A change of leader during daemon crashes | Its cause is still unknown, and it stays a known issue without a test |
+
+`test_capped_link_on_a_failing_seed` also passed with its seed 75. That bug remains: seeds 245 and 477 were the two of 405 that caused an election, and the test now uses the first.

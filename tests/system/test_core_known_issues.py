@@ -32,10 +32,10 @@ def test_capped_link_on_a_seed_that_once_failed(case, seed):
 
 
 @pytest.mark.long_fault
-@mark_known_issue("on about one seed in 90, a sudden cap of a link causes an election or an error",
-                  failure="capped_link_test.cc")
+@mark_known_issue("on about one seed in 200, a sudden cap of a link causes an election",
+                  failure="count_elections()")
 def test_capped_link_on_a_failing_seed():
-    run_capped_link(case=3, seed=75)
+    run_capped_link(case=3, seed=245)
 
 
 @mark_known_issue("a series of short cuts can make a healthy link slow",
