@@ -59,3 +59,18 @@ The first state leaves no trace, so a death within 50 ms of the process's own ti
 The supervisor now also describes each descendant before it sends SIGTERM. With 41 of them on an emulated CPU, that pass exceeded the 0.5 s for which `run` handled no request, and a cache was lost. `run` now waits for up to 5 s.
 
 A wrong guess: after a pause of the supervisor, a signal at first counted only for a process that had changed the output. The test's writer had only inherited its descriptor, and was published. Every such signal now counts.
+
+## What an independent tester found in the first version
+
+Each has a case in `test_run_descendants.py`.
+
+| Fault | Change |
+|---|---|
+| `timeout --preserve-status` exited with 143 for its child, and was excused because it has a handler | The tracer also reads SIGCHLD. A child that ends of the signal after 0.5 s removes the excuse |
+| The SIGHUP at the end of a terminal's session cut off a writer unnoticed | SIGHUP counts for a process that has changed the output |
+| On a staged output, a write through an inherited descriptor named no writer | fanotify reports writes from the start. That costs an event for each `write`, which was not measured |
+| A `grep` that had exited with 1, and that the command had not reaped, failed the job | It counts like any failure before the command's exit |
+| A double-forked daemon was suspected, because its session has no leader | Only its own children count |
+| The 1,025th harmless failure failed the job | The supervisor sends all records, in several messages |
+
+The orphaned `sleep` of a killed subshell still fails a job after 30 s. It cannot be told from one that precedes a write.

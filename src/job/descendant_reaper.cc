@@ -21,6 +21,8 @@ constexpr std::uint64_t kTerminationSignalMask =
 // A handler restores the default action before it raises its signal again, and shows no trace of
 // the signal in between. A process gets this time for that, besides its waits for a CPU.
 constexpr Duration kReraiseTimeout = 50ms;
+// For a wrapper's child to end of a signal that the command has sent to the wrapper.
+constexpr Duration kForwardingTimeout = 500ms;
 
 // `proc_id` is the id in /proc. Returns for how long its first thread has waited for a CPU.
 Duration read_cpu_wait_time(pid_t proc_id) {
@@ -156,6 +158,7 @@ void DescendantReaper::record_early_signals() {
       signals.possible_mask |= caught_mask;
       if (read_process_status(process.id).value_or(*status).is_zombie) {
         signals.certain_mask = kTerminationSignalMask;
+        signals.has_ended = true;
       }
     }
     early_signals_[parent.process_id].child_ids.push_back(status->process_id);
@@ -195,9 +198,15 @@ void DescendantReaper::resume_tracee(pid_t thread_id, int wait_status) {
     return;
   }
   const pid_t process_id = traced_process_ids_[thread_id];
-  if (siginfo_t signal{};
-      ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 || signal.si_pid != process_id) {
-    early_signals_[process_id].handled_mask &= ~get_signal_mask(signal_number);
+  std::uint64_t& handled_mask = early_signals_[process_id].handled_mask;
+  siginfo_t signal{};
+  if (ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 || signal.si_pid != process_id) {
+    handled_mask &= ~get_signal_mask(signal_number);
+  }
+  // A wrapper passes on the status of its child, which may have got a signal of its own.
+  if (signal_number == SIGCHLD && read_boot_clock() - snapshot_time_ >= kForwardingTimeout) {
+    handled_mask &= ~get_exit_signal_mask(signal.si_status +
+                                          (signal.si_code == CLD_EXITED ? 0 : kSignalExitCodeBase));
   }
   ptrace(PTRACE_CONT, thread_id, nullptr, std::intptr_t{signal_number});
 }
@@ -208,8 +217,9 @@ void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_stat
   orphan.exit_code = to_shell_exit_code(wait_status);
   orphan.is_killed = WIFSIGNALED(wait_status);
   orphan.is_terminated = has_terminated_;
-  const EarlySignals signals = command_exit_ ? early_signals_[orphan.id]
-                                             : EarlySignals{.certain_mask = kTerminationSignalMask};
+  const EarlySignals signals =
+      command_exit_ ? early_signals_[orphan.id]
+                    : EarlySignals{.certain_mask = kTerminationSignalMask, .has_ended = true};
   const std::uint64_t mask = get_exit_signal_mask(orphan.exit_code);
   const bool is_reraised =
       orphan.is_killed && mask != get_signal_mask(SIGKILL) && snapshot_time_ != Time() &&
@@ -220,20 +230,17 @@ void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_stat
       (is_reraised || (mask & (signals.certain_mask | signals.handled_mask)) != 0);
   const bool may_be_oom_kill =
       mask == get_signal_mask(SIGKILL) && read_oom_kill_count() != initial_oom_kill_count_;
-  if (is_early_signal && !may_be_oom_kill && !has_terminated_) {
+  const bool may_be_hangup =
+      mask == get_signal_mask(SIGHUP);  // At the end of a terminal's session.
+  if (is_early_signal && !may_be_oom_kill && !may_be_hangup && !has_terminated_) {
     for (const pid_t child_id : signals.child_ids) {  // Its handler may have forwarded the signal.
       EarlySignals& child = early_signals_[child_id];
       child.certain_mask |= child.possible_mask & mask;
     }
     return;
   }
-  orphan.may_be_intended = !command_exit_ || is_early_signal ||
+  orphan.may_be_intended = signals.has_ended || is_early_signal ||
                            (mask & (signals.possible_mask | get_signal_mask(SIGPIPE))) != 0;
-  // The last record then stands for those that do not fit, so it must count for every output.
-  if (failures_.size() == kMaxDescendantRecordCount) {
-    failures_.pop_back();
-    orphan.is_detached = orphan.is_terminated = orphan.may_be_intended = false;
-  }
   failures_.push_back(orphan);
 }
 

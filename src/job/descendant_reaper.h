@@ -40,7 +40,6 @@ class DescendantReaper {
 
   [[nodiscard]] const std::optional<CommandExit>& get_command_exit() const { return command_exit_; }
   [[nodiscard]] const JobSessions& get_sessions() const { return sessions_; }
-  // Has at most kMaxDescendantRecordCount elements.
   [[nodiscard]] const std::vector<DescendantRecord>& get_failures() const { return failures_; }
 
  private:
@@ -49,6 +48,7 @@ class DescendantReaper {
     std::uint64_t certain_mask = 0;
     std::uint64_t handled_mask = 0;  // It is traced, and has not got these again.
     std::uint64_t possible_mask = 0;
+    bool has_ended = false;
     Duration cpu_wait_time{};      // Until that exit.
     std::vector<pid_t> child_ids;  // At that exit.
   };

@@ -20,8 +20,7 @@ struct DescendantRecord {
   pid_t id = 0;
   pid_t session_id = 0;
   std::array<char, 16> name{};
-  // For a detached process, these two concern its whole session. The time is a lower bound.
-  Time start_time;
+  Time start_time;  // A lower bound. If its session has no leader, also for that session.
   bool may_have_had_children = true;  // That have exited since.
   bool is_detached = false;           // It is not in the session of the command.
   bool is_server = false;             // It is detached, and its session has a listening socket.

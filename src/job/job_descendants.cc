@@ -91,7 +91,7 @@ bool has_listening_socket(const Descendant& process, pid_t process_id) {
 }
 
 // `proc_id` is the id in /proc. The page faults of a child are added to its parent when it is
-// reaped. Nothing is known of a session whose leader has exited.
+// reaped. A session whose leader has exited can have any age.
 DescendantRecord describe_process(pid_t proc_id, const ProcessStatus& status,
                                   const JobSessions& sessions) {
   DescendantRecord record{.id = status.process_id,
@@ -99,13 +99,11 @@ DescendantRecord describe_process(pid_t proc_id, const ProcessStatus& status,
                           .is_detached = status.session_id != sessions.initial_session_id &&
                                          status.session_id != sessions.command_session_id};
   status.name.copy(record.name.data(), record.name.size() - 1);
-  const bool is_session_member = record.is_detached && record.session_id != record.id;
-  if (is_session_member && !may_thread_exist(record.session_id)) {
-    return record;
-  }
   const std::string text = read_stat_file(fmt::format("/proc/{}", proc_id));
   const std::int64_t start_ticks = parse_stat_field(text, StatField::kStartTime).value_or(0);
-  record.start_time = Time(start_ticks * (Duration(1s) / sysconf(_SC_CLK_TCK)));
+  if (!record.is_detached || may_thread_exist(record.session_id)) {
+    record.start_time = Time(start_ticks * (Duration(1s) / sysconf(_SC_CLK_TCK)));
+  }
   record.may_have_had_children = parse_stat_field(text, StatField::kChildMinorFaults) != 0;
   return record;
 }

@@ -137,7 +137,8 @@ void JobProcess::handle_message(const JobMessage& message) {
       }
       break;
     case MessageType::kDescendantsFailed:
-      status_.failed_orphans = message.descendants;
+      status_.failed_orphans.insert(status_.failed_orphans.end(), message.descendants.begin(),
+                                    message.descendants.end());
       break;
     case MessageType::kDescendantsStopped:
       stop_count_ = message.value;

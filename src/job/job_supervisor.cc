@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdlib>
 #include <set>
+#include <span>
 
 #include "api/client_config.h"
 #include "base/error.h"
@@ -120,10 +121,17 @@ class JobSupervisor {
         poll(&timer, 1, /*timeout=*/0) > 0 || has_resumed_descendant(stopped_)) {
       handle_lease_timer();
     }
-    send_job_message(
-        socket_, {.type = MessageType::kDescendantsFailed, .descendants = reaper_->get_failures()});
-    if (kill_descendants()) {
-      send_job_message(socket_, {MessageType::kAllExited});
+    const bool have_all_exited = kill_descendants();
+    for (std::span rest(reaper_->get_failures()); !rest.empty();) {
+      const std::span part = rest.first(std::min(rest.size(), kMaxDescendantRecordCount));
+      send_job_message(
+          socket_,
+          {.type = MessageType::kDescendantsFailed, .descendants = {part.begin(), part.end()}},
+          /*may_block=*/true);
+      rest = rest.subspan(part.size());
+    }
+    if (have_all_exited) {
+      send_job_message(socket_, {MessageType::kAllExited}, /*may_block=*/true);
     }
     return {};
   }
@@ -235,13 +243,13 @@ class JobSupervisor {
 
 }  // namespace
 
-void send_job_message(const FileDescriptor& socket, const JobMessage& message) {
+void send_job_message(const FileDescriptor& socket, const JobMessage& message, bool may_block) {
   JobMessageHeader header{message.type, message.value, message.time};
   std::vector<DescendantRecord> records = message.descendants;
   std::array<iovec, 2> parts{
       {{&header, sizeof(header)}, {records.data(), records.size() * sizeof(DescendantRecord)}}};
   const msghdr datagram{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  sendmsg(socket.get(), &datagram, MSG_NOSIGNAL | MSG_DONTWAIT);
+  sendmsg(socket.get(), &datagram, MSG_NOSIGNAL | (may_block ? 0 : MSG_DONTWAIT));
 }
 
 // If the other processes have left a message unread, one receive fails with ECONNRESET although

@@ -49,7 +49,7 @@ struct JobMessage {
     // These two have the records of all descendants, from before any signal.
     kActivitySampled,        // Has 1 if a descendant is active, and else 0.
     kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
-    kDescendantsFailed,      // Has the records of the orphans that failed. Precedes kAllExited.
+    kDescendantsFailed,      // Has some records of the orphans that failed. Precedes kAllExited.
     kDescendantsStopped,     // Has the number of such messages so far.
     // Precedes that message if a descendant may have run beyond the lease. Has 1 if it has run
     // since the previous such message, whose kResumeDescendants is then void.
@@ -64,7 +64,9 @@ struct JobMessage {
   std::vector<DescendantRecord> descendants;
 };
 
-void send_job_message(const FileDescriptor& socket, const JobMessage& message);
+// Drops the message if the queue is full, unless `may_block` is set.
+void send_job_message(const FileDescriptor& socket, const JobMessage& message,
+                      bool may_block = false);
 // Returns nothing once the processes at the other end have exited.
 std::optional<JobMessage> receive_job_message(const FileDescriptor& socket);
 

@@ -121,14 +121,24 @@ def test_descendant_that_never_exits_is_named(cluster):
 
 @pytest.mark.parametrize("script", [
     f"({UNTIL_READY}; echo first; exit 1) > $0/file & {EXIT_AFTER_CHILD}",
-    f"({UNTIL_READY}; exit 1) & {EXIT_AFTER_CHILD}",
+    "(sleep 1; exit 1) &",
     "(echo first; while test -e /proc/$$; do :; done; exit 1) > $0/file &",
     "(echo first; sleep 1; exit 143) > $0/file &",
     """(sh -c 'echo first > $0/file; echo $$ > ready; while test -e ready; do sleep 0.02; done
     exit 1' $0 &); until test -s ready; do sleep 0.02; done; pid=$(cat ready); rm ready
     while test -e /proc/$pid; do sleep 0.02; done""",
     f"setsid sh -c 'echo first > $0/file; touch ready; sleep 1; exit 1' $0 & {UNTIL_READY}",
-], ids=["zombie", "no-change", "just-after-the-exit", "143", "early-orphan", "detached"])
+    "timeout --preserve-status 3 sleep 60 > $0/file & sleep 0.5",
+    f"""env --default-signal sh -c 'echo first; {UNTIL_READY}; kill -HUP $$' > $0/file &
+    {EXIT_AFTER_CHILD}""",
+    """exec > $0/file
+    (sh -c 'echo first; echo $$ > ready; until test -e go; do :; done; exit 1' &)
+    until test -s ready; do sleep 0.02; done; touch go
+    while test -e /proc/$(cat ready); do sleep 0.02; done""",
+], ids=[
+    "zombie", "no-change", "just-after-the-exit", "143", "early-orphan", "detached", "wrapper",
+    "hangup", "inherited-descriptor",
+])
 def test_failed_descendant_prevents_seal_and_publication(cluster, script):
     for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
         job.assert_incomplete("a descendant then ended")
@@ -149,7 +159,9 @@ def test_failed_process_that_the_command_has_reaped_prevents_the_seal(cluster):
     f"setsid sh -c 'touch ready; sleep 0.2; exit 1' & {UNTIL_READY}",
     "sleep 60 >> $0/file & kill $!",
     "sleep 60 >> $0/file & kill -KILL $!",
-], ids=["early-orphan", "detached", "sigterm", "sigkill"])
+    f"({UNTIL_READY}; exit 1) & {EXIT_AFTER_CHILD}",
+    "setsid sh -c 'sleep 600 &'; for index in $(seq 20); do touch $0/file; done",
+], ids=["early-orphan", "detached", "sigterm", "sigkill", "zombie", "double-fork"])
 def test_end_of_an_unrelated_or_signalled_descendant_is_no_failure(cluster, script):
     for job in start_jobs(cluster, f"echo data > $0/file; {script}", kinds=STRICT_KINDS):
         job.assert_complete(b"data\n")
@@ -161,6 +173,23 @@ def test_server_may_end_late_by_its_handler_for_the_signal_of_the_command(cluste
         while grep -q 'ShdPnd:.*4000$' /proc/$!/status; do :; done"""
     for job in start_jobs(cluster, script):
         job.assert_complete(b"data\n")
+
+
+@mark_known_issue("any late failure in the command's session counts", failure="exit_code=1")
+def test_producer_that_outlives_its_reader_does_not_fail_the_job(cluster):
+    producer = "trap '' PIPE; echo data; sleep 1; echo more"
+    script = f"mkfifo pipe; ({producer}) > pipe & head -1 pipe > $0/file"
+    Job(cluster, "seal", script).assert_complete(b"data\n")
+
+
+@requires_native_speed
+def test_number_of_unrelated_failures_is_not_limited(cluster):
+    script = "echo data > $0/file; " + format_python_command("""
+import os
+for _ in range(1100):
+    os.waitid(os.P_PID, os.posix_spawn("/bin/false", ["false"], {}), os.WEXITED | os.WNOWAIT)
+""")
+    Job(cluster, "seal", script).assert_complete(b"data\n")
 
 
 @pytest.mark.timed

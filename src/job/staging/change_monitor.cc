@@ -50,14 +50,11 @@ Result<ChangeMonitor> ChangeMonitor::create(int root) {
   if (!self.group_.is_valid() ||
       !add_file_system_mark(self.group_, root,
                             FAN_CREATE | FAN_DELETE | FAN_DELETE_SELF | FAN_MOVED_TO | FAN_ATTRIB |
-                                FAN_CLOSE_WRITE | FAN_ONDIR)) {
+                                FAN_MODIFY | FAN_CLOSE_WRITE | FAN_ONDIR)) {
     return make_system_error("watch a tmpfs with fanotify");
   }
   return self;
 }
-
-// The mark exists, so this allocates nothing and cannot fail.
-void ChangeMonitor::watch_writes(int root) { add_file_system_mark(group_, root, FAN_MODIFY); }
 
 // A job can produce events faster than they are read, so a read that is not full is the last.
 ChangeReport ChangeMonitor::read_changes() {

@@ -31,8 +31,6 @@ class ChangeMonitor {
   // `root` is a descriptor in the file system. Needs CAP_SYS_ADMIN.
   static Result<ChangeMonitor> create(int root);
 
-  // Before this call a write is reported only by the close of its file, so that it costs no event.
-  void watch_writes(int root);
   // Returns what has happened since the last call. Does not block.
   ChangeReport read_changes();
   // It is readable while read_changes() has something to return.

@@ -235,7 +235,6 @@ DirectoryActivity StagedDirectory::get_activity() const {
   }
   const bool is_first_call = !std::exchange(is_watching_writes_, true);
   if (is_first_call) {
-    monitor_.watch_writes(mount_->get_root());
     open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
   }
   const Time now = read_boot_clock();
