@@ -13,6 +13,8 @@
 
 **Test.** `test_lseek_is_not_answered_just_before_its_size_is_raised` shows the last. No test forces the other three.
 
+**A fault of that fix.** The next history had three mapped reads of 11.9 s. `lseek` holds the inode's lock while it waits for that poll, so the next one sent its request only after the first timeout. A failed `lseek` now counts as a timeout of its file: `test_lseek_behind_another_ends_within_10_s_of_an_outage`.
+
 **Cost.** In an outage, `lseek` on a leased reader succeeds for 0.8 s instead of 1.3 s.
 
 **Open.** A thread that gets no CPU for about 0.7 s after that reply can still return the raised size. The mount cannot fail the call any more, and it must raise the size before the writer stops waiting, or `sendfile` would end early.

@@ -375,6 +375,27 @@ def test_lseek_is_not_answered_just_before_its_size_is_raised(cluster, writer):
         assert wait_for_exit_code(pid) == 0
 
 
+@pytest.mark.long_fault
+def test_lseek_behind_another_ends_within_10_s_of_an_outage(cluster, writer):
+    """The first waits for a poll, and holds the lock of the inode meanwhile."""
+
+    def seek_to_end():
+        with assert_duration_below(FAILOVER_SECONDS, "lseek"), contextlib.suppress(OSError):
+            os.lseek(file.fileno(), 0, os.SEEK_END)
+
+    (writer.path / "file").write_bytes(b"data")
+    node_names = cluster.get_replica_nodes("files")
+    with (
+        mount_volume(cluster, "files", "--read-only", "--lease-reads") as reader,
+        open(reader.path / "file", "rb") as file,
+    ):
+        time.sleep(0.3)  # The mount gets its lease.
+        with cluster.pause_daemons(*node_names):
+            time.sleep(0.85)
+            pids = [fork_call(seek_to_end) for _ in range(3)]
+            assert [wait_for_exit_code(pid) for pid in pids] == [0] * len(pids)
+
+
 def test_new_last_page_is_readable_right_after_a_truncation(writer, reader):
     with open(writer.path / "file", "wb", buffering=0) as output:
         output.write(b"x" * 32 * PAGE_BYTES)

@@ -115,6 +115,10 @@ void InodeUpdater::synchronize_inode(pid_t thread_id, InodeId inode_id,
 void InodeUpdater::synchronize_seek(pid_t thread_id, InodeId inode_id,
                                     const FileCallback<FileStatus>& callback) {
   const auto reply = [=, this](const FileResult<FileStatus>& status) {
+    // The next lseek() has waited for the lock of the inode, which this one holds.
+    if (!status && status.error() == EIO && !deadlines_.has_timed_out(inode_id)) {
+      deadlines_.record_timeout(inode_id);
+    }
     callback(status);
     expiry_.record_seek();
   };
