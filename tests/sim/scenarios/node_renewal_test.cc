@@ -274,6 +274,38 @@ INSTANTIATE_TEST_SUITE_P(
                                      RenewingNodeFault::kCutFromAllNodes),
                      testing::Values(0, 2)));
 
+class MovedVolume : public testing::TestWithParam<std::uint32_t>, protected NodeRenewalScenario {
+ protected:
+  MovedVolume() : NodeRenewalScenario(/*feature_level=*/GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, MovedVolume, testing::Values(3, kMaxFeatureLevel));
+
+// The readers are paused, so that they learn neither the ttl nor any of the new members.
+TEST_P(MovedVolume, OutlivesAShortTtlIfAllReplicasMoveBetweenTwoRenewals) {
+  for (const Attachment& reader : readers) {
+    reader.get_client().pause_host();
+  }
+  set_short_ttl();
+  for (const SimulatedNode* replica : replicas) {
+    ASSERT_OK(call_root(&RootClient::drain_node, replica->get_name(), true));
+  }
+  ASSERT_TRUE(cluster.wait_until(
+      [this] {
+        return std::ranges::none_of(replicas, [this](const SimulatedNode* replica) {
+          return replica->get_status(volume_id).has_value();
+        });
+      },
+      3s));
+  for (const Attachment& reader : readers) {
+    reader.get_client().resume_host();
+  }
+
+  cluster.advance_time(40s);
+
+  EXPECT_OK(red.call_root(&RootClient::find_volume, "hot"));
+}
+
 // Below kNodeRenewalFeatureLevel, as during the upgrade from release 0.4.0.
 class DirectRenewals : public testing::Test, protected NodeRenewalScenario {
  protected:
