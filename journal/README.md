@@ -165,6 +165,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Failures of comparable systems, as tests](design/known-failures.md)
 - [A late retry created a deleted volume again](bugs/retry-outlives-its-record.md)
 - [Bugs found by review and by fuzzing](bugs/review-and-fuzzing.md)
+- [Tests of mounts and jobs that 0.5.0 had weakened](bugs/reviewed-tests-of-0.5.0.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [Kernels, sanitizers, fuzzers and a minimal system for 0.4.0](measurements/platform-checks-0.4.md)
 - [Baseline](measurements/baseline.md)

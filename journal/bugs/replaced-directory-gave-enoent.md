@@ -36,6 +36,8 @@ The old tree can also still exist without the name, or have been reached through
 
 ## Open
 
+A replaced link that keeps a name causes no retry, so that case of `test_walk_through_a_replaced_link_succeeds` is [expected to fail](reviewed-tests-of-0.5.0.md).
+
 If the repeated walk meets another replacement, the call gives `ESTALE` or `ENOENT`, because the kernel repeats an `open` only once (`test_exchanged_directory_always_exists`).
 No fix was built. The repeated walk would need one version of the tree, but the kernel's cached names are shared by all threads, and the writer waits for their update.
 

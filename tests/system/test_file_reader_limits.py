@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import struct
 import termios
 import time
@@ -14,24 +15,43 @@ from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue, run_disabled_test
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
+from harness.system_calls import LIBC, check_result
 from harness.waiting import FAILOVER_SECONDS, assert_duration_below, repeat_in_background
 from test_file_page_cache import map_file, send_file
 from test_file_reader_reads import hold_write_lease
 from test_file_registration import overwrite_file
+from test_file_syncfs_and_unmount import PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE
+
+
+@contextlib.contextmanager
+def stop_with_ptrace(process):
+    """Like a frozen cgroup, and unlike SIGSTOP, this stop is not ended by SIGCONT."""
+    assert process.num_threads() == 1
+    check_result(LIBC.ptrace(PTRACE_SEIZE, process.pid, None, None))
+    check_result(LIBC.ptrace(PTRACE_INTERRUPT, process.pid, None, None))
+    os.waitpid(process.pid, 0)
+    try:
+        yield
+    finally:
+        check_result(LIBC.ptrace(PTRACE_DETACH, process.pid, None, None))
 
 
 @mark_known_issue("sendfile on a paused reader uses the old size if its watchdog cannot act",
-                  failure='b"new"')
-def test_sendfile_without_a_watchdog_reaches_the_new_end(writer, reader):
+                  failure="assert b'' == b'new'")
+@pytest.mark.parametrize("fault", ["kill", pytest.param("stop", marks=requires_root)])
+def test_sendfile_without_a_watchdog_reaches_the_new_end(writer, reader, fault):
     (writer.path / "file").write_bytes(b"old")
     with open(reader.path / "file", "rb") as file, ThreadPoolExecutor(1) as executor:
-        with pause_processes([reader.process]):
-            kill_processes(reader.process.children())
+        with pause_processes([reader.process]), contextlib.ExitStack() as exit_stack:
+            if fault == "kill":
+                kill_processes(reader.process.children())
+            else:
+                for watchdog in reader.process.children():
+                    exit_stack.enter_context(stop_with_ptrace(watchdog))
             overwrite_file(writer.path / "file", b"oldnew")
             future = executor.submit(send_file, file, offset=3)
             wait([future], timeout=1)  # A correct call may block until the mount continues.
-        with contextlib.suppress(OSError):
-            assert future.result() == b"new"
+        assert future.result() == b"new"
 
 
 @pytest.mark.long_fault

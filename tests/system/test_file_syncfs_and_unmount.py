@@ -16,7 +16,7 @@ import pytest
 from harness.files import MIB, assert_errno, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import is_mounted, mount_volume
-from harness.guest import requires_guest
+from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
 from harness.processes import is_alive, kill_processes, pause_processes, read_thread_files
@@ -33,6 +33,10 @@ requires_block_mounts = pytest.mark.skipif(
     not HAS_BLOCK_MOUNTS, reason="needs Linux 6.18 and loop devices"
 )
 asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+skips_early_stores = mark_known_issue(
+    "a congested syncfs of a detached mount can skip the stores to a file that was just opened",
+    failure="== b'store'",
+)
 
 
 def call_syncfs(path):
@@ -102,6 +106,17 @@ def test_call_waits_for_deferred_changes(cluster, writer, call_name):
 @pytest.mark.parametrize("is_below_fuse", [False, True])
 def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path, is_below_fuse):
     """If the mount cannot find its new path in the kernel's cache, the write waits instead."""
+
+    def write_file(directory):
+        """Close `directory` too, because it would keep the mount busy."""
+        with (
+            close_on_exit(directory),
+            close_on_exit(os.open("file", os.O_WRONLY | os.O_CREAT, dir_fd=directory)) as file,
+        ):
+            return os.write(file, b"data")
+
+    # A guest's root file system has no cached lookups either.
+    must_defer = not is_below_fuse and "ramvol.guest" not in KERNEL_PARAMETERS
     with contextlib.ExitStack() as exit_stack:
         source, target = tmp_path / "source", tmp_path / "moved mount"
         if is_below_fuse:
@@ -114,13 +129,15 @@ def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path, is_below_fuse):
         exit_stack.callback(process.kill)
         prefix = ("nsenter", "-m", "-t", process.pid)
         run_command(*prefix, "mount", "--move", source, target)
-        with close_on_exit(os.open(f"/proc/{process.pid}/root{target}", os.O_PATH)) as directory:
-            exit_stack.enter_context(cluster.pause_daemons(*cluster.get_replica_nodes("files")))
-            future = executor.submit(os.mkdir, "new", dir_fd=directory)
-            has_returned = wait([future], timeout=1).done
-        if has_returned:
-            assert not is_below_fuse
-            assert b"busy" in run_command(*prefix, "umount", "-c", target, check=False).stderr
+        directory = os.open(f"/proc/{process.pid}/root{target}", os.O_PATH)
+        with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+            future = executor.submit(write_file, directory)
+            if wait([future], timeout=30 if must_defer else 1).done:
+                assert not is_below_fuse
+                assert b"busy" in run_command(*prefix, "umount", "-c", target, check=False).stderr
+            else:
+                assert not must_defer
+        assert future.result(timeout=30) == len(b"data")
 
 
 @mark_known_issue("without a loop device, syncfs succeeds without saving")
@@ -206,17 +223,40 @@ def test_syncfs_breaks_no_write_lease(writer):
 
 @requires_block_mounts
 @asynchronous
-def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader):
+@pytest.mark.parametrize("waits_for_probe", [True, pytest.param(False, marks=skips_early_stores)])
+def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader, waits_for_probe):
     congest_connection(writer)
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(5)
         os.fsync(file.fileno())
         with mmap.mmap(file.fileno(), 0) as mapping:
-            os.utime(file.fileno())  # It waits for a probe.
+            if waits_for_probe:
+                os.utime(file.fileno())  # It waits for a probe.
             SAVING_CALLS["lazy_umount"](writer.path)
-            time.sleep(0.3)  # An idle probe keeps its mount for 100 ms.
+            if waits_for_probe:
+                time.sleep(0.3)  # An idle probe keeps its mount for 100 ms.
             mapping[:] = b"store"
             check_result(LIBC.syncfs(file.fileno()))
+            with pause_processes([writer.process]):
+                assert (reader.path / "file").read_bytes() == b"store"
+
+
+@requires_block_mounts
+@asynchronous
+@skips_early_stores
+def test_syncfs_saves_the_stores_to_a_file_opened_after_a_lazy_unmount(writer, reader):
+    congest_connection(writer)
+    (writer.path / "file").write_bytes(bytes(5))
+    call_syncfs(writer.path)
+    with close_on_exit(os.open(writer.path, os.O_RDONLY)) as directory:
+        SAVING_CALLS["lazy_umount"](writer.path)
+        time.sleep(0.3)  # An idle probe keeps its mount for 100 ms.
+        with (
+            close_on_exit(os.open("file", os.O_RDWR, dir_fd=directory)) as descriptor,
+            mmap.mmap(descriptor, 0) as mapping,
+        ):
+            mapping[:] = b"store"
+            check_result(LIBC.syncfs(descriptor))
             with pause_processes([writer.process]):
                 assert (reader.path / "file").read_bytes() == b"store"
 

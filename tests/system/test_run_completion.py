@@ -155,7 +155,8 @@ def test_server_that_fails_while_it_saves_its_state_costs_only_a_seal_or_an_outp
     "sleep 600", "trap '' TERM; sleep 600", "exec < $0/file; cd $0; sleep 600"
 ], ids=["plain", "ignores-sigterm", "reader"])
 def test_idle_server_costs_neither_the_output_nor_the_writer_timeout(cluster, server):
-    for job in start_server_jobs(cluster, f"({server}) &", "echo data > $0/file; "):
+    # `touch` exits before the job can identify it as the writer.
+    for job in start_server_jobs(cluster, f"({server}) &", "touch $0/file; echo data > $0/file; "):
         job.assert_complete(b"data\n")
         assert "waiting up to" not in job.log_path.read_text()
 

@@ -141,9 +141,10 @@ def test_root_removes_the_dead_mount_of_a_user(home):
     ("rm link; mkdir link", 1),
     ("ln -sfn second link; sleep 2; ln -sfn first link", 1),
     ("kill -STOP $RUN_ID; ln -sfn second link; ln -sfn first link; kill -CONT $RUN_ID", 1),
+    ("ln -sfn second link; ln -sfn first link", 1),
 ], ids=[
     "same-target", "other-spelling", "backup", "other-target", "directory", "restored",
-    "restored-immediately",
+    "restored-during-pause", "restored-immediately",
 ])
 def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_code):
     script = f"""

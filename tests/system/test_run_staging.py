@@ -346,6 +346,7 @@ def test_killed_writer_that_proc_does_not_show_prevents_the_publication(
     result = run_job(cluster, directory, *command, check=False)
 
     assert (result.returncode, b"still being written" in result.stderr) == (1, True), result.stderr
+    assert b"had not exited" not in result.stderr
     assert_unpublished(cluster)
 
 
