@@ -15,3 +15,10 @@ So the write ended 8.8 s after the outage had begun. The mount logged `no_quorum
 There is no trace of the requests. That is the mechanism of the [known issue](../../docs/known-issues.md#a-call-can-wait-for-two-outages-in-a-row) of two outages, but the checker attributes a call to it only if both faults were outages.
 
 The checker is unchanged, because the promise is broken. The fix would be one deadline for all requests of a system call. It was not attempted, since the source was frozen.
+
+## The checker added up the calls of an operation
+
+One of 20 later runs, at a load average of about 100, had a successful write of 10.14 s. It met an outage of 6.1 s, a killed reader with a lease, and four daemon kills.
+That operation moves a directory, with a `rmdir`, a `mkdir`, a `utimensat` and a `rename`. The promise bounds each call, but the checker bounded their sum, and the record could not show which it had been. The same holds for the write above.
+
+The recorder now stores the times of each operation's longest call, and the checker applies the unchanged rule to those. A single call of over 10 s still fails the test. `CheckerTest.BoundsEachCallOfAnOperationOnAMount` has both cases.

@@ -183,6 +183,17 @@ TEST_F(CheckerTest, RejectsSlowOperationUnlessClientWasStopped) {
   EXPECT_THAT(get_violated_rules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, BoundsEachCallOfAnOperationOnAMount) {
+  add_record("mount.reader", OperationKind::kRead, 5, 18, {{0, 3}});
+  add_event(EventKind::kOutage, 5, 14);
+  Record& read = clients_["mount.reader"][0];
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  read.set_longest_call(6 * kSecond, 15 * kSecond);
+  EXPECT_THAT(get_violated_rules(), IsEmpty());
+  read.set_longest_call(6 * kSecond, 17 * kSecond);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST_F(CheckerTest, CountsPipelinedWriteFromItsPredecessorOnlyOnSlowLink) {
   add_write("first", 5, 13, {{0, 5}});
   add_write("first", 6, 21, {{0, 6}});

@@ -275,8 +275,9 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
       continue;  // It waits for the previous writer.
     }
     if (record.completion_time != 0) {
-      check_duration(client, record,
-                     get_start_time(client, record, last_acknowledgement_time, events, options),
+      const Record call = record.get_longest_call();
+      check_duration(client, call,
+                     get_start_time(client, call, last_acknowledgement_time, events, options),
                      client_events, report);
     } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
       report.add_violation("operation_timeout", format_record(client, record));

@@ -63,6 +63,23 @@ struct Record {
     return kind == OperationKind::kWrite && has_succeeded() && !is_deferred;
   }
 
+  // An operation on a mount is several system calls, and has one slot. So its last two tags hold
+  // the start and the end of its longest call, counted from invoke_time.
+  void set_longest_call(Timestamp start_time, Timestamp end_time) {
+    tags[2] = start_time - invoke_time;
+    tags[3] = end_time - invoke_time;
+  }
+
+  // Returns this operation with the times of its longest call, if those are recorded.
+  [[nodiscard]] Record get_longest_call() const {
+    Record call = *this;
+    if (slot_count == 1 && tags[3] != 0) {
+      call.invoke_time = invoke_time + tags[2];
+      call.completion_time = invoke_time + tags[3];
+    }
+    return call;
+  }
+
   // Returns true for the errors that promise that a write was never applied.
   [[nodiscard]] bool is_refused() const {
     return has_failed() && error != ErrorCode::kUnknownOutcome && error != kIoError;

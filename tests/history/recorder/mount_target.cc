@@ -105,10 +105,13 @@ class MountTarget : public Target {
  private:
   template <typename Function>
   void run_operation(Record& record, Function execute_calls) const {
+    call_timer = CallTimer(record.invoke_time);
     try {
       execute_calls();
+      call_timer.finish_operation(record);
       complete_record(record, kNoError);
     } catch (const std::system_error& error) {
+      call_timer.finish_operation(record);
       record.is_space_error = is_space_error(record, get_cause(error));
       complete_record(record, to_error_code(error.code().value()));
       fmt::print(stderr, "invoke_time={} {}\n", record.invoke_time, error.what());

@@ -5,8 +5,37 @@
 
 #include <cerrno>
 #include <system_error>
+#include <utility>
+
+#include "format/history_file.h"
 
 namespace ramvol::history {
+
+// Finds the longest call of one thread's operation. The calls between two checked ones count as
+// part of the later one.
+class CallTimer {
+ public:
+  explicit CallTimer(Timestamp start_time = 0) : previous_time_(start_time) {}
+
+  void record_return() {
+    const Timestamp now = read_clock();
+    const Timestamp start_time = std::exchange(previous_time_, now);
+    if (now - start_time > longest_call_.second - longest_call_.first) {
+      longest_call_ = {start_time, now};
+    }
+  }
+
+  void finish_operation(Record& record) {
+    record_return();
+    record.set_longest_call(longest_call_.first, longest_call_.second);
+  }
+
+ private:
+  Timestamp previous_time_;
+  std::pair<Timestamp, Timestamp> longest_call_;
+};
+
+inline thread_local CallTimer call_timer;
 
 // Returns the result of a system call, or throws its errno.
 template <typename T>
@@ -14,6 +43,7 @@ T check_call(T result) {
   if (result < 0) {
     throw std::system_error(errno, std::generic_category());
   }
+  call_timer.record_return();
   return result;
 }
 
