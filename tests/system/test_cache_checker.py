@@ -51,8 +51,8 @@ REFUSED_JOB = make_job(2, 1, False, stderr=DELETION_WARNING)
 KILL, LONG_PAUSE = make_event("kill", 245, 245), make_event("pause", 210, 222)
 OUTAGE = make_event("no_quorum", 195, 210)
 FAULT = make_event("fault", 195, 210)
-TIMED_OUT_JOB = make_job(2, None, False, stderr=LOCAL_WARNING + "\n",
-                         command_start_time=202 * SECOND)
+TIMEOUT_WARNING = LOCAL_WARNING + ": no_quorum: the cluster has provided no clone within 2s\n"
+TIMED_OUT_JOB = make_job(2, None, False, stderr=TIMEOUT_WARNING, command_start_time=202 * SECOND)
 CASES = [
     (None, [make_job(2, 1), make_deletion(3), make_deletion(4, 3), make_job(5)], []),
     (None, [KILLED_JOB, make_job(3, 1), make_job(4, 2)], [KILL]),
@@ -64,7 +64,8 @@ CASES = [
     (None, [TIMED_OUT_JOB], [FAULT]),
     ("unexplained_error", [TIMED_OUT_JOB], []),
     ("unexplained_error", [{**TIMED_OUT_JOB, "command_start_time": 201 * SECOND}], [FAULT]),
-    ("unexplained_error", [{**TIMED_OUT_JOB, "stderr": LOCAL_WARNING + "\nother\n"}], [FAULT]),
+    ("unexplained_error", [{**TIMED_OUT_JOB, "stderr": TIMEOUT_WARNING + "other\n"}], [FAULT]),
+    ("unexplained_error", [{**TIMED_OUT_JOB, "stderr": LOCAL_WARNING + ": no_space\n"}], [FAULT]),
     ("unexplained_error", [make_job(2, 1, False, stderr=SKIP_WARNING + "\n")], [FAULT]),
     ("wrong_result", [make_job(2, stderr=LOCAL_WARNING)], [OUTAGE]),
     ("wrong_result", [make_job(2, 1, False, stderr=LOCAL_WARNING)], [OUTAGE]),

@@ -47,6 +47,7 @@ def test_history_under_faults_violates_no_promise(start_cluster, is_full_size, r
     start_errors = {name.partition(".")[2] for name in counts if name.startswith("start_error.")}
     assert start_errors <= {"busy", "no_quorum", "expired", "unknown_outcome", "invoke_time"}
     assert counts["clone"] > 0 and report["counts"]["cache.job.published"] > 0
+    assert report["counts"].get("cache.job.timed_out", 0) < report["counts"]["cache.restored"]
     assert_no_leftovers(cluster)
     assert_deletion_frees_everything(cluster)
     if report["violations"]:

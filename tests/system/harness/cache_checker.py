@@ -78,6 +78,7 @@ def has_only_cache_timeout(job: CacheRecord) -> bool:
     """Return whether the job has waited for the default timeout, and had no other trouble."""
     return bool(
         has_local_directory(job) and job["stderr"].count("\n") == 1
+        and "no_quorum: " in job["stderr"] and " within 2s" in job["stderr"]
         and job["exit_code"] == job.get("command_code")
         and job["command_start_time"] - job["invoke_time"] >= CACHE_TIMEOUT_NANOSECONDS
     )
@@ -205,7 +206,7 @@ class CacheChecker:
 
     def _has_deletion_during_command(self, job: CacheRecord) -> bool:
         return any(
-            deletion.get("exit_code") == 0
+            deletion.get("exit_code") in (0, EXIT_CODES["not_found"])
             and deletion["invoke_time"] >= job["command_start_time"]
             and deletion.get("completion_time", math.inf) <= job["command_end_time"]
             for deletion in self._list_deletions(job)

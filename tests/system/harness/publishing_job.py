@@ -32,6 +32,7 @@ LAPSE_SECONDS = 12  # It outlasts an attachment.
 FAULT_SECONDS = [0.3, 0.3, 3, LAPSE_SECONDS]
 # "cut" needs a host without a node. "revoke" gives the job a token of its own.
 JOB_FAULTS = ("fail", "kill", "kill", "kill", "cancel", "cancel", "pause", "pause", "cut", "revoke")
+REFUSAL_NAMES = ("already_exists", "expired", "no_quorum", "not_found")  # Nothing is published.
 PHASES = ("start", "command", *["publication"] * 8)
 
 
@@ -156,7 +157,7 @@ class PublishingJob:
         exit_code = int(unmount.wait(JOB_TIMEOUT_SECONDS))
         if exit_code >= 0 and options:
             self._record.exit_code = exit_code
-            if exit_code in (0, EXIT_CODES["already_exists"]):
+            if exit_code == 0 or exit_code in map(EXIT_CODES.get, REFUSAL_NAMES):
                 self._record.report = {"published": exit_code == 0}
         if not options:
             self._record.finish_time = math.inf
