@@ -14,6 +14,15 @@ Both waits of the takeover prevent stale reads. Only a shorter attachment leaves
 That loop also had two takeovers of 10.4 and 10.5 s, at a load of 115 on 32 CPUs. In one, a further process of the recorder started 0.55 s late. In the other, the first write took 1.4 s while all links
 lost 2% of their packets. Neither came again in about 90 further runs, and both would still fail the test.
 
+## A transfer of leadership added a third wait
+
+Two of 20 histories for 0.5.0, at a load average of about 100, had takeovers of 10.2 and 10.35 s. The successors attached after 8.4 and 8.6 s, and each first write then took 1.75 s, a whole lease.
+The logs of one show that the grant moved the leadership to the successor's machine. A new leader restarts every lease. In the other history a leased reader had been paused 1.2 s earlier, and a restart of its lease explains the time exactly.
+In the first no reader had just stopped, but a replica was cut off. Probably a reader looked for the new leader there; no trace shows it.
+
+The transfer only saves a network hop. So a grant that replaces a lapsed attachment now leaves the leader where it is, if that has holders of leases. The cost is that hop for each write of such a successor.
+`test_takeover_beside_a_read_lease_keeps_the_leader` checks both cases.
+
 ## An attempt to overlap the two waits of a takeover
 
 A prototype for 0.5.0 made the leader refuse the readers' polls from 1.75 s before it would admit a waiting successor until 0.5 s after that. So no reader had a lease when the successor first wrote. These are real mounts, in one run without the prototype and two with it.

@@ -357,7 +357,8 @@ bool Proposer::append_proposal(Proposal proposal) {
   return true;
 }
 
-void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict) {
+void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict,
+                                    bool may_follow_writer) {
   if (appended_requests_.empty() || appended_requests_.front().index != index) {
     return;
   }
@@ -374,7 +375,8 @@ void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdi
                                                std::min(request.queue_time, entry.local_time));
   }
   // A repeated grant leaves renewal_index unchanged, so an attachment causes at most one transfer.
-  if (request.writer_replica_id != kNoReplica && store_.get_volume_state().renewal_index == index) {
+  if (may_follow_writer && request.writer_replica_id != kNoReplica &&
+      store_.get_volume_state().renewal_index == index) {
     raft_.get_leader()->follow_writer(request.writer_replica_id);
   }
   responder_.send_response(

@@ -63,7 +63,9 @@ class Proposer {
   void check_leadership();
   void abort_requests(Verdict verdict);
 
-  void handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict);
+  // With `may_follow_writer`, a grant moves the leadership to the voter on the writer's machine.
+  void handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict,
+                            bool may_follow_writer);
 
  private:
   struct WaitingWrite {

@@ -366,6 +366,10 @@ bool Replica::apply_committed_entries() {
       mark_rare_branch("volume.apply_waits");
       return true;
     }
+    // A new leader restarts every read lease, so its first write can wait for a whole one. A
+    // takeover has already spent its time on the predecessor's attachment.
+    const bool may_follow_writer =
+        store_.get_volume_state().renewal_index == 0 || !leases_.has_holders();
     const Verdict verdict = apply_next_entry(store_, page_guard_);
     activity_time_ = context_.raft.get_running_time();
     page_guard_.install_pending_repairs();
@@ -375,7 +379,7 @@ bool Replica::apply_committed_entries() {
     if (entry.header.kind == EntryKind::kVerify && store_.is_complete()) {
       page_guard_.start_verification();
     }
-    proposer_.handle_applied_entry(index, entry, verdict);
+    proposer_.handle_applied_entry(index, entry, verdict, may_follow_writer);
   }
   return false;
 }

@@ -5,6 +5,7 @@ import re
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import nbd
@@ -100,6 +101,31 @@ def test_takeover_beside_a_paused_reader_ends_within_10_s(cluster, writer, reade
             duration = time.monotonic() - start_time
 
     assert duration < FAILOVER_SECONDS
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_takeover_beside_a_read_lease_keeps_the_leader(start_cluster, is_takeover):
+    """A new leader restarts the lease, for which the first write can then wait in full."""
+    cluster = start_cluster(3, uses_namespaces=True)
+    cluster.create_volume("files")
+    leader = cluster.get_leader("files")
+    first_follower, second_follower = sorted(set(cluster.hosts) - {leader})
+    with ExitStack() as stack, ExitStack() as writer_stack:
+        writer = writer_stack.enter_context(mount_volume(cluster.hosts[leader], "files"))
+        (writer.path / "file").write_bytes(b"old")
+        reader = stack.enter_context(
+            mount_volume(cluster.hosts[first_follower], "files", "--read-only", "--lease-reads")
+        )
+        file = stack.enter_context((reader.path / "file").open("rb", buffering=0))
+        assert file.read() == b"old"
+        if is_takeover:
+            writer_stack.enter_context(pause_processes(writer.get_processes()))
+        else:
+            writer_stack.close()
+        with mount_volume(cluster.hosts[second_follower], "files", "--wait", "20s") as successor:
+            (successor.path / "file").write_bytes(b"new")
+            assert os.pread(file.fileno(), 3, 0) == b"new"
+            assert cluster.get_leader("files") == (leader if is_takeover else second_follower)
 
 
 def test_write_ends_within_10_s_if_the_last_follower_drops_large_packets(start_cluster):

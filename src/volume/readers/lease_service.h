@@ -28,6 +28,7 @@ class LeaseService {
   void tick(bool is_heartbeat_due);
   void abort_requests(Verdict verdict);
 
+  [[nodiscard]] bool has_holders() const { return table_ != nullptr; }
   // Returns whether a write waits for a holder, whose lease must then expire on time.
   [[nodiscard]] bool is_write_waiting() const { return wait_start_time_.has_value(); }
   // Returns whether it has done so for longer than a holder normally needs.
