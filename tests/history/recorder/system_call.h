@@ -20,6 +20,7 @@ class CallTimer {
   void record_return() {
     const Timestamp now = read_clock();
     const Timestamp start_time = std::exchange(previous_time_, now);
+    slow_call_count_ += now - start_time > kFailoverTime ? 1 : 0;
     if (now - start_time > longest_call_.second - longest_call_.first) {
       longest_call_ = {start_time, now};
     }
@@ -27,12 +28,16 @@ class CallTimer {
 
   void finish_operation(Record& record) {
     record_return();
-    record.set_longest_call(longest_call_.first, longest_call_.second);
+    // A rule may accept the longest call, and must not hide another that exceeds the bound.
+    if (slow_call_count_ <= 1) {
+      record.set_longest_call(longest_call_.first, longest_call_.second);
+    }
   }
 
  private:
   Timestamp previous_time_;
   std::pair<Timestamp, Timestamp> longest_call_;
+  int slow_call_count_ = 0;
 };
 
 inline thread_local CallTimer call_timer;
@@ -49,7 +54,11 @@ T check_call(T result) {
 
 // Returns false for ENOENT, and throws any other errno.
 inline bool check_existence(ssize_t result) {
-  return (result >= 0 || errno != ENOENT) && check_call(result) >= 0;
+  if (result < 0 && errno == ENOENT) {
+    call_timer.record_return();
+    return false;
+  }
+  return check_call(result) >= 0;
 }
 
 // EIO from a write that may be applied in part.
