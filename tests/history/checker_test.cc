@@ -364,6 +364,16 @@ TEST_F(CheckerTest, AttributesSlowNbdReadToItsQueueOnlyAcrossTwoOutages) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
 }
 
+TEST_F(CheckerTest, AttributesSlowCallToTwoWaitsOnlyIfAFaultPrecedesTheOutage) {
+  add_record("mount.reader", OperationKind::kRead, 5, 18, {{0, 3}});
+  add_event(EventKind::kOutage, 9, 20);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  add_event(EventKind::kFault, 5, 8);
+  EXPECT_THAT(get_violated_rules(), ElementsAre("delayed_before_outage"));
+  clients_["mount.reader"][0].completion_time = 20 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+}
+
 TEST(SlotContent, DetectsEveryChangedByteAndWrongSlot) {
   std::vector<std::byte> content(512);
   EXPECT_EQ(decode_slot(3, content), kZeroTag);

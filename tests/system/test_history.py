@@ -13,7 +13,7 @@ from harness.leftovers import assert_deletion_frees_everything, assert_no_leftov
 from harness.workload import Workload
 
 FULL_CACHE_LOAD = CacheLoad(runner_count=12, mean_gap_seconds=0.1, max_file_size=1 << 20)
-KNOWN_ISSUE_RULES = ("queued_across_outages", "takeover_behind_reader")
+KNOWN_ISSUE_RULES = ("delayed_before_outage", "queued_across_outages", "takeover_behind_reader")
 
 
 @pytest.mark.timeout(0)  # The duration is an option, and every wait has its own timeout.

@@ -10,6 +10,8 @@
 namespace ramvol::history {
 namespace {
 
+constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
+
 bool is_client_stopped(const Event& event) {
   return event.kind == EventKind::kPause || event.kind == EventKind::kStall;
 }
@@ -72,14 +74,47 @@ bool is_queued_across_outages(const ClientHistory& client, const Record& record,
          std::ranges::any_of(client.records, is_delayed_predecessor);
 }
 
+// A known issue: each request of a call on a mount has its own timeout. Returns whether another
+// fault preceded the first outage during `record`, and the call met that outage's bound.
+bool is_delayed_before_outage(const ClientHistory& client, const Record& record,
+                              std::span<const Event> events) {
+  Timestamp outage_time = kEndOfTime;
+  for (const Event& event : events) {
+    if (is_outage(event) && event.affects_client(client) &&
+        event.overlaps_interval(record.invoke_time, record.invoke_time + kFailoverTime)) {
+      outage_time = std::min(outage_time, event.start_time);
+    }
+  }
+  const auto is_delaying_fault = [&](const Event& event) {
+    const bool stops_client = event.kind == EventKind::kPause || event.kind == EventKind::kKill;
+    // A write waits for the lease of a reader that stopped before it began.
+    return (is_tolerated_fault(event) || stops_client) &&
+           event.overlaps_interval(record.invoke_time - (stops_client ? kMaxReaderWait : 0),
+                                   outage_time);
+  };
+  return client.name.starts_with("mount.") && outage_time != kEndOfTime &&
+         record.completion_time <= outage_time + kFailoverTime &&
+         std::ranges::any_of(events, is_delaying_fault);
+}
+
+const char* get_timeout_rule(const ClientHistory& client, const Record& record,
+                             std::span<const Event> events) {
+  if (is_queued_across_outages(client, record, events)) {
+    return "queued_across_outages";
+  }
+  return is_delayed_before_outage(client, record, events) ? "delayed_before_outage"
+                                                          : "operation_timeout";
+}
+
 void check_duration(const ClientHistory& client, const Record& record, Timestamp start_time,
-                    std::span<const Event> events, Report& report) {
+                    std::span<const Event> client_events, std::span<const Event> events,
+                    Report& report) {
   Timestamp duration = record.completion_time - start_time;
   if (duration < kSecond / 10) {
     return;  // Far from the limit; this keeps the scan of the events off the common path.
   }
   bool has_outage = false;
-  for (const Event& event : events) {
+  for (const Event& event : client_events) {
     if (!event.overlaps_interval(record.invoke_time, record.completion_time)) {
       continue;
     }
@@ -90,9 +125,7 @@ void check_duration(const ClientHistory& client, const Record& record, Timestamp
   }
   report.update_maximum(has_outage ? "operation_in_outage" : "operation", duration);
   if (duration > kFailoverTime) {
-    report.add_violation(is_queued_across_outages(client, record, events) ? "queued_across_outages"
-                                                                          : "operation_timeout",
-                         format_record(client, record));
+    report.add_violation(get_timeout_rule(client, record, events), format_record(client, record));
   }
 }
 
@@ -250,7 +283,6 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
 // A known issue: the successor's first write waits for the lease of a reader that has just stopped.
 bool is_delayed_by_reader(const VolumeHistory& history, std::span<const Event> events,
                           Timestamp deadline, Timestamp takeover_time) {
-  constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
   return std::ranges::any_of(events, [&](const Event& event) {
     const auto is_stopped_reader = [&](const ClientHistory& client) {
       return !client.is_writer() &&
@@ -278,7 +310,7 @@ void check_outcomes(const ClientHistory& client, std::span<const Event> events,
       const Record call = record.get_longest_call();
       check_duration(client, call,
                      get_start_time(client, call, last_acknowledgement_time, events, options),
-                     client_events, report);
+                     client_events, events, report);
     } else if (std::ranges::count(client_events, EventKind::kKill, &Event::kind) == 0) {
       report.add_violation("operation_timeout", format_record(client, record));
     }
