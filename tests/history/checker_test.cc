@@ -364,13 +364,21 @@ TEST_F(CheckerTest, AttributesSlowNbdReadToItsQueueOnlyAcrossTwoOutages) {
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
 }
 
-TEST_F(CheckerTest, AttributesSlowCallToTwoWaitsOnlyIfAFaultPrecedesTheOutage) {
-  add_record("mount.reader", OperationKind::kRead, 5, 18, {{0, 3}});
+TEST_F(CheckerTest, AttributesSlowCallToTwoWaitsOnlyIfAnEarlierFaultExplainsItsExcess) {
+  add_record("mount.node.volume.1", OperationKind::kRead, 5, 18, {{0, 3}});
+  add_event(EventKind::kFault, 9, 20);
   add_event(EventKind::kOutage, 9, 20);
+  add_event(EventKind::kKill, 6, 6, "mount.node.other.2");
+  add_event(EventKind::kKill, 7, 7, "mount.node.other.3");
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
-  add_event(EventKind::kFault, 5, 8);
+  add_event(EventKind::kKill, 5, 5, "mount.node.volume.4");
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  add_event(EventKind::kFault, 7, 8);
   EXPECT_THAT(get_violated_rules(), ElementsAre("delayed_before_outage"));
-  clients_["mount.reader"][0].completion_time = 20 * kSecond;
+  events_[1].end_time = 10 * kSecond;
+  EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
+  events_[1].end_time = 20 * kSecond;
+  clients_["mount.node.volume.1"][0].completion_time = 19 * kSecond + 1;
   EXPECT_THAT(get_violated_rules(), ElementsAre("operation_timeout"));
 }
 

@@ -10,8 +10,6 @@
 namespace ramvol::history {
 namespace {
 
-constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
-
 bool is_client_stopped(const Event& event) {
   return event.kind == EventKind::kPause || event.kind == EventKind::kStall;
 }
@@ -74,27 +72,44 @@ bool is_queued_across_outages(const ClientHistory& client, const Record& record,
          std::ranges::any_of(client.records, is_delayed_predecessor);
 }
 
-// A known issue: each request of a call on a mount has its own timeout. Returns whether another
-// fault preceded the first outage during `record`, and the call met that outage's bound.
+// Returns whether `event` pauses or kills another client of the volume of `client`, whose name is
+// INTERFACE.NODE.VOLUME.NUMBER.
+bool stops_other_client(const ClientHistory& client, const Event& event) {
+  const std::size_t start = client.name.find('.', client.name.find('.') + 1);
+  const std::size_t end = client.name.find('.', start + 1);
+  return (event.kind == EventKind::kPause || event.kind == EventKind::kKill) &&
+         start != std::string::npos && end != std::string::npos && !event.affects_client(client) &&
+         event.client_pattern.find(client.name.substr(start, end + 1 - start)) != std::string::npos;
+}
+
+// A known issue: each request of a call on a mount has its own timeout. Returns whether `record`
+// waited for an outage, within that outage's bound, and earlier faults explain all of its excess.
 bool is_delayed_before_outage(const ClientHistory& client, const Record& record,
                               std::span<const Event> events) {
+  constexpr Timestamp kRecoveryTime = 2 * kSecond;  // An election, or the end of a read lease.
   Timestamp outage_time = kEndOfTime;
+  bool ends_in_outage = false;
   for (const Event& event : events) {
     if (is_outage(event) && event.affects_client(client) &&
-        event.overlaps_interval(record.invoke_time, record.invoke_time + kFailoverTime)) {
+        event.overlaps_interval(record.invoke_time, record.completion_time)) {
       outage_time = std::min(outage_time, event.start_time);
+      ends_in_outage |= record.completion_time <= event.end_time + kRecoveryTime;
     }
   }
-  const auto is_delaying_fault = [&](const Event& event) {
-    const bool stops_client = event.kind == EventKind::kPause || event.kind == EventKind::kKill;
-    // A write waits for the lease of a reader that stopped before it began.
-    return (is_tolerated_fault(event) || stops_client) &&
-           event.overlaps_interval(record.invoke_time - (stops_client ? kMaxReaderWait : 0),
-                                   outage_time);
-  };
-  return client.name.starts_with("mount.") && outage_time != kEndOfTime &&
-         record.completion_time <= outage_time + kFailoverTime &&
-         std::ranges::any_of(events, is_delaying_fault);
+  if (!client.name.starts_with("mount.") || !ends_in_outage ||
+      record.completion_time > outage_time + kFailoverTime) {
+    return false;
+  }
+  // The fault that causes the outage starts with it, and so explains nothing.
+  Timestamp explained_time = 0;
+  for (const Event& event : events) {
+    if (is_tolerated_fault(event) || stops_other_client(client, event)) {
+      explained_time +=
+          std::max<Timestamp>(0, std::min(event.end_time + kRecoveryTime, outage_time) -
+                                     std::max(event.start_time, record.invoke_time));
+    }
+  }
+  return record.completion_time - record.invoke_time <= kFailoverTime + explained_time;
 }
 
 const char* get_timeout_rule(const ClientHistory& client, const Record& record,
@@ -283,6 +298,7 @@ Timestamp get_takeover_deadline(Timestamp stop_time, std::span<const Event> even
 // A known issue: the successor's first write waits for the lease of a reader that has just stopped.
 bool is_delayed_by_reader(const VolumeHistory& history, std::span<const Event> events,
                           Timestamp deadline, Timestamp takeover_time) {
+  constexpr Timestamp kMaxReaderWait = 2 * kSecond;  // The lease of 1.75 s, and the write itself.
   return std::ranges::any_of(events, [&](const Event& event) {
     const auto is_stopped_reader = [&](const ClientHistory& client) {
       return !client.is_writer() &&

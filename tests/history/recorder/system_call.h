@@ -28,7 +28,7 @@ class CallTimer {
 
   void finish_operation(Record& record) {
     record_return();
-    // A rule may accept the longest call, and must not hide another that exceeds the bound.
+    // With two calls above the bound, the rules apply to the whole operation.
     if (slow_call_count_ <= 1) {
       record.set_longest_call(longest_call_.first, longest_call_.second);
     }
