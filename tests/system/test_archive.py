@@ -71,7 +71,8 @@ def test_import_and_export_keep_the_tree_exactly(cluster, tmp_path, sample, noun
         assert describe_exact_tree(mount.path) == expected_tree
 
 
-@mark_known_issue("the damaged stream equals a valid one without its last member")
+@mark_known_issue("the damaged stream equals a valid one without its last member",
+                  failure="exited with code 0")
 def test_archive_of_gnu_tar_with_a_zeroed_last_header_imports_nothing(cluster, tmp_path):
     for name in "ab":
         (tmp_path / name).touch()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.known_issues import mark_known_issue, run_disabled_test
+from harness.known_issues import GOOGLETEST_FAILURE, mark_known_issue, run_disabled_test
 from harness.programs import BUILD_DIRECTORY, run_command
 
 
@@ -12,7 +12,8 @@ def test_reader_lease_with_a_doubled_clock_rate():
     run_disabled_test("sim_test", "*ReaderLease.DISABLED_OutlastsThePagesDespiteADoubled*/1")
 
 
-@mark_known_issue("on a slow link, a reader that checkpoints overtake gets EIO after over 10 s")
+@mark_known_issue("on a slow link, a reader that checkpoints overtake gets EIO after over 10 s",
+                  failure=GOOGLETEST_FAILURE)
 def test_overtaken_reader_on_a_slow_link():
     run_disabled_test("fs_test", "CheckpointTest.DISABLED_FailsTheCallOfAReaderOnASlowLinkInTime")
 
@@ -44,7 +45,7 @@ def test_reads_beside_short_cuts():
     run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
 
 
-@mark_known_issue("a write does not time out while its data moves slowly", failure="a write of")
+@mark_known_issue("a write does not time out while its data moves slowly", failure="took 1")
 def test_large_write_with_the_minimal_budget():
     run_disabled_test("sim_test", "DISABLED_RenewalRounds/MinimalBudget.*")
 
@@ -78,7 +79,8 @@ def test_corrupt_uncommitted_entry():
     "RootLease.DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount",
     "RecoveryBehindPartition.DISABLED_IsRefusedAfterTheReplacementOfFencedVoters",
 ], ids=["replaced-grantors", "stopped-clock", "second-recovery"])
-@mark_known_issue("two root groups can serve names if an assumption of the lease fails")
+@mark_known_issue("two root groups can serve names if an assumption of the lease fails",
+                  failure=GOOGLETEST_FAILURE)
 def test_only_one_root_serves_names(test_name):
     run_disabled_test("sim_test", test_name)
 

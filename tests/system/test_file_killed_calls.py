@@ -138,6 +138,7 @@ def test_fault_after_a_killed_write_keeps_the_stores_in_its_page(cluster, writer
 
 
 @mark_known_issue("before Linux 7.3, a fault on a dirty page can fail after a killed write",
+                  failure="fault_after_killed_write(cluster, writer) == 0",
                   is_affected=KERNEL_VERSION < [7, 3])
 def test_fault_after_a_killed_write_succeeds(cluster, writer):
     assert fault_after_killed_write(cluster, writer) == 0
@@ -171,7 +172,7 @@ def test_unrelated_kill_keeps_no_space_of_a_closed_file(cluster):
                 os.posix_fallocate(descriptor, 0, MIB)
 
 
-@mark_known_issue("before Linux 6.5, mincore visits every page",
+@mark_known_issue("before Linux 6.5, mincore visits every page", failure="- start_seconds < 1",
                   is_affected=KERNEL_VERSION < [6, 5])
 def test_unrelated_kill_does_not_stall_a_sparse_file(writer):
     path = writer.path / "file"
@@ -205,6 +206,7 @@ def test_killed_write_under_a_write_lease_leaves_one_view(cluster, writer, reade
 
 
 @mark_known_issue("before Linux 7.3, a mapping keeps a killed write under a write lease",
+                  failure="assert set(mapping[:])",
                   is_affected=KERNEL_VERSION < [7, 3])
 def test_mapping_equals_the_volume_after_a_killed_write_under_a_lease(cluster, writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:

@@ -30,7 +30,8 @@ def is_notification_blocked(process):
     ((), False),
     (("--async",), False),
     pytest.param((), True, marks=mark_known_issue(
-        "a writer that is killed together with its watchdog may never exit"
+        "a writer that is killed together with its watchdog may never exit",
+        failure="assert not surviving_processes"
     )),
 ], ids=["default", "async", "with_watchdog"])
 def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills_watchdog):

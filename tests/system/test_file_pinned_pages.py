@@ -29,7 +29,8 @@ IN_CLOSE_WRITE = 8
     ("kill_append", b"x" * 784 + bytes(FILE_BYTES)),
     ("extend_with_lease", b"x" * 784 + bytes(FILE_BYTES)),
     pytest.param("shrink", b"x" * 783, marks=mark_known_issue(
-        "a truncation that shrinks a file loses a concurrent direct read into its mapping"
+        "a truncation that shrinks a file loses a concurrent direct read into its mapping",
+        failure='assert (data.count(b"D")'
     )),
     ("extend_after_store", b"x" * 784 + bytes(FILE_BYTES)),
     ("extend_after_kill", b"x" * 784 + bytes(FILE_BYTES)),
@@ -127,7 +128,8 @@ with open(sys.argv[1] + "/file", "w+b", buffering=0) as file:
 
 
 @requires_root
-@mark_known_issue("the extension of an untraceable caller exposes stores beyond the old end")
+@mark_known_issue("the extension of an untraceable caller exposes stores beyond the old end",
+                  failure='== b"SSSS')
 def test_untraceable_extension_exposes_no_store_beyond_the_previous_end(cluster):
     cluster.create_volume("files")
     with mount_privately(cluster, NOBODY) as mount:
@@ -168,7 +170,8 @@ def test_hole_reports_no_close_of_its_file(writer):
                 os.read(events, 4096)
 
 
-@mark_known_issue("Linux 6.1 does not zero the cached gap", is_affected=KERNEL_VERSION < [6, 12])
+@mark_known_issue("Linux 6.1 does not zero the cached gap",
+                  failure="assert os.pread(", is_affected=KERNEL_VERSION < [6, 12])
 def test_append_after_a_gap_exposes_no_store_beyond_the_previous_end(writer, reader):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.truncate(100)

@@ -33,7 +33,8 @@ def test_readahead_keeps_no_space_of_a_closed_temporary_file(cluster):
 
 
 @pytest.mark.parametrize("is_sealed", [True, pytest.param(False, marks=mark_known_issue(
-    "nothing limits the pages that readahead locks, unless the volume is sealed"
+    "nothing limits the pages that readahead locks, unless the volume is sealed",
+    failure="assert not wait("
 ))])
 def test_readahead_locks_a_bounded_number_of_pages(cluster, is_sealed):
     def request_readahead():

@@ -26,7 +26,8 @@ MADV_POPULATE_READ = 22
 
 
 @pytest.mark.long_fault
-@mark_known_issue("a mapping keeps its old data if the reader's watchdog is killed with it")
+@mark_known_issue("a mapping keeps its old data if the reader's watchdog is killed with it",
+                  failure='read_mapping(mapping) == b"new"')
 def test_mapping_of_a_killed_reader_has_no_old_data(writer, reader):
     (writer.path / "file").write_bytes(b"old")
     with (
@@ -63,7 +64,8 @@ def test_paused_reader_drops_the_pages_behind_a_waiting_fault(writer, reader):
         assert wait_for_exit_code(second_pid) == 0, "the second page was old"
 
 
-@mark_known_issue("until a write is acknowledged, sendfile can use an older size than a read has")
+@mark_known_issue("until a write is acknowledged, sendfile can use an older size than a read has",
+                  failure='future.result() == b"new"')
 def test_size_is_not_older_than_a_read_on_another_mount(cluster, writer, reader):
     (writer.path / "file").write_bytes(b"old")
     with (
@@ -80,7 +82,7 @@ def test_size_is_not_older_than_a_read_on_another_mount(cluster, writer, reader)
         assert future.result() == b"new"
 
 
-@mark_known_issue("getcwd on a paused reader gives the old path")
+@mark_known_issue("getcwd on a paused reader gives the old path", failure="os.getcwd()")
 def test_getcwd_on_a_paused_reader_has_no_old_path(writer, reader):
     (writer.path / "old").mkdir()
     with contextlib.chdir(reader.path / "old"), pause_processes([reader.process]):
@@ -88,7 +90,8 @@ def test_getcwd_on_a_paused_reader_has_no_old_path(writer, reader):
         assert os.path.basename(os.getcwd()) == "new"
 
 
-@mark_known_issue("getcwd in a removed directory can briefly give a private name")
+@mark_known_issue("getcwd in a removed directory can briefly give a private name",
+                  failure="os.getcwd()")
 def test_getcwd_in_a_removed_directory_has_no_private_name(writer, reader):
     for _ in range(scale_count(30)):
         (writer.path / "old").mkdir()
@@ -104,7 +107,8 @@ def test_getcwd_in_a_removed_directory_has_no_private_name(writer, reader):
 
 
 @requires_root
-@mark_known_issue("a read of over 256 pages can mix two writes if its caller is untraceable")
+@mark_known_issue("a read of over 256 pages can mix two writes if its caller is untraceable",
+                  failure="assert int(run_python_as_owner")
 def test_split_read_of_an_untraceable_caller_sees_one_write(cluster, writer):
     source = "import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)"  # PR_SET_DUMPABLE
     source += TORN_READ_SOURCE.format(sizes="[100] * 1024", read_count=scale_count(100))
@@ -115,7 +119,8 @@ def test_split_read_of_an_untraceable_caller_sees_one_write(cluster, writer):
         assert int(run_python_as_owner(reader, source)) == 0
 
 
-@mark_known_issue("a reader needs longer than its lease to drop hundreds of GB of mappings")
+@mark_known_issue("a reader needs longer than its lease to drop hundreds of GB of mappings",
+                  failure="assert mapping[-1:]")
 def test_many_mappings_see_an_acknowledged_write(cluster, is_full_size):
     if not is_full_size:
         pytest.skip("needs --full-size")

@@ -12,7 +12,7 @@ import pytest
 
 from harness.files import MIB, read_mapping, requires_root
 from harness.front_ends import mount_volume
-from harness.known_issues import mark_known_issue, run_disabled_test
+from harness.known_issues import GOOGLETEST_FAILURE, mark_known_issue, run_disabled_test
 from harness.private_mounts import NOBODY, mount_privately, run_python_as_owner
 from harness.processes import kill_processes, pause_processes
 from harness.system_calls import LIBC, check_result
@@ -55,7 +55,7 @@ def test_sendfile_without_a_watchdog_reaches_the_new_end(writer, reader, fault):
 
 
 @pytest.mark.long_fault
-@mark_known_issue("FIONREAD on a partitioned reader gives the old size")
+@mark_known_issue("FIONREAD on a partitioned reader gives the old size", failure="== (6,)")
 def test_fionread_during_a_partition_has_no_old_size(start_cluster):
     cluster = start_cluster(uses_namespaces=True)
     cluster.create_volume("files")
@@ -75,7 +75,8 @@ def test_fionread_during_a_partition_has_no_old_size(start_cluster):
 
 
 @pytest.mark.long_fault
-@mark_known_issue("each request of a large write waits for a reader that is paused repeatedly")
+@mark_known_issue("each request of a large write waits for a reader that is paused repeatedly",
+                  failure="assert not is_late")
 def test_large_write_beside_a_repeatedly_paused_reader_is_not_late(writer, reader):
     def pause_reader():
         with pause_processes([reader.process]):
@@ -94,7 +95,8 @@ def test_large_write_beside_a_repeatedly_paused_reader_is_not_late(writer, reade
 
 @requires_root
 @pytest.mark.long_fault
-@mark_known_issue("an untraceable write from non-resident pages waits for readers at each page")
+@mark_known_issue("an untraceable write from non-resident pages waits for readers at each page",
+                  failure="the write took")
 def test_untraceable_write_from_non_resident_pages_is_not_late(cluster):
     source = (
         "import ctypes, sys; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)\n"  # PR_SET_DUMPABLE
@@ -111,7 +113,8 @@ def test_untraceable_write_from_non_resident_pages_is_not_late(cluster):
             run_python_as_owner(writer, source.format(48 * MIB))
 
 
-@mark_known_issue("on a reader, a fault in a mapping breaks the write lease of its file")
+@mark_known_issue("on a reader, a fault in a mapping breaks the write lease of its file",
+                  failure="lease_type) ==")
 def test_mapping_keeps_a_write_lease(writer, reader):
     (writer.path / "file").write_bytes(b"data")
 
@@ -126,6 +129,7 @@ def test_mapping_keeps_a_write_lease(writer, reader):
     assert (future.result(), lease_type) == (b"data", fcntl.F_WRLCK)
 
 
-@mark_known_issue("a token client that renews its lease but reports no write delays every write")
+@mark_known_issue("a token client that renews its lease but reports no write delays every write",
+                  failure=GOOGLETEST_FAILURE)
 def test_token_client_cannot_delay_every_write():
     run_disabled_test("volume_test", "SessionTableTest.DISABLED_TokenClientDelaysOnlyOneWrite")

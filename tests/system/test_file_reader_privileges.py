@@ -38,7 +38,8 @@ for _ in range(8):
 
 
 @pytest.mark.parametrize("name", ["file", pytest.param("moved", marks=mark_known_issue(
-    "without root, a reader's user can briefly reach a cached subdirectory of a forbidden directory"
+    "without root, a reader's user can briefly reach a cached subdirectory of a forbidden one",
+    failure="assert len("
 ))])
 def test_directory_without_search_permission_is_never_searched(cluster, writer, name):
     def move_directory():

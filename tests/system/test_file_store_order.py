@@ -281,7 +281,7 @@ def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
 
 @pytest.mark.parametrize("retries_eintr", [True, pytest.param(False, marks=mark_known_issue(
     "only on kernels whose write-back zeroes a page beyond the size, such as Linux 7.2 and 7.3.11, "
-    "a write-back of its first page makes an append fail with EINTR"
+    "a write-back of its first page makes an append fail with EINTR", failure="== [0, 0]"
 ))])
 def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer, retries_eintr):
     def append_data(source):

@@ -97,7 +97,8 @@ def spawn_in_mount_namespace(cluster, directory, script="true"):
 @pytest.mark.parametrize("call_name", [
     "umount_command", "relative_umount_command", "fusermount", "umount",
     pytest.param("syncfs", marks=requires_block_mounts),
-    pytest.param("lazy_umount", marks=mark_known_issue("umount -l succeeds without saving")),
+    pytest.param("lazy_umount", marks=mark_known_issue("umount -l succeeds without saving",
+                                                       failure="assert not wait(")),
 ])
 def test_call_waits_for_deferred_changes(cluster, writer, call_name):
     assert_call_does_not_succeed_unsaved(cluster, writer.path, call_name)
@@ -140,7 +141,8 @@ def test_unmount_of_a_moved_mount_is_refused(cluster, tmp_path, is_below_fuse):
         assert future.result(timeout=30) == len(b"data")
 
 
-@mark_known_issue("without a loop device, syncfs succeeds without saving")
+@mark_known_issue("without a loop device, syncfs succeeds without saving",
+                  failure="assert not wait(")
 def test_syncfs_waits_without_a_loop_device(cluster, tmp_path):
     script = "mount --bind /dev/null /dev/loop-control"
     process, path = spawn_in_mount_namespace(cluster, tmp_path, script)
@@ -207,7 +209,8 @@ def test_sync_saves_stores_to_a_file_that_the_mount_may_not_read(cluster):
 @requires_guest
 @requires_block_mounts
 @asynchronous
-@mark_known_issue("syncfs can break or refuse a write lease that is taken during the call")
+@mark_known_issue("syncfs can break or refuse a write lease that is taken during the call",
+                  failure="fork_call(take_leases)")
 def test_syncfs_breaks_no_write_lease(writer):
     def take_leases():  # SIGIO ends this process.
         with open(writer.path / "leased", "w+b") as file:
@@ -263,7 +266,8 @@ def test_syncfs_saves_the_stores_to_a_file_opened_after_a_lazy_unmount(writer, r
 
 @requires_block_mounts
 @asynchronous
-@mark_known_issue("syncfs reads /proc/locks again and again if many files are locked")
+@mark_known_issue("syncfs reads /proc/locks again and again if many files are locked",
+                  failure="< 3 * unlocked_seconds")
 def test_locks_do_not_slow_syncfs(writer, is_full_size):
     def measure_syncfs():
         start_time = time.monotonic()

@@ -39,7 +39,8 @@ def test_reader_sees_all_or_nothing_of_an_unaligned_write(writer, reader, flags)
 
 @pytest.mark.parametrize("call_name", [
     "write", "append", "writev", "pwritev2", "sendfile", pytest.param(
-        "beyond_end", marks=mark_known_issue("an unaligned write beyond the last page can be torn")
+        "beyond_end", marks=mark_known_issue("an unaligned write beyond the last page can be torn",
+                                             failure="size % len(record)")
     )
 ])
 def test_reader_sees_only_whole_records(writer, reader, tmp_path, call_name):

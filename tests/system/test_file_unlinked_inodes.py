@@ -285,7 +285,8 @@ def test_directory_that_is_moved_and_removed_after_its_lookup_has_a_status(write
         assert os.fstat(directory).st_nlink == 0
 
 
-@mark_known_issue("rarely, a reader's path gives ESTALE if its directory is replaced twice")
+@mark_known_issue("rarely, a reader's path gives ESTALE if its directory is replaced twice",
+                  failure="Stale file handle")
 @pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
 def test_exchanged_directory_always_exists(writer, reader):
     def replace_directory():

@@ -197,9 +197,11 @@ def test_write_through_overlayfs_clears_setgid_in_a_user_namespace(cluster):
     ("", "os.chmod('file', 0o6666); os.setgroups([]); os.setgid(61234); os.setuid(61234);"
      + WRITE_SOURCE + PRINT_MODE, b"0o100666\n"),
     pytest.param(ROOT_GROUP_MEMBER, "os.chown('file', -1, -1)" + PRINT_MODE, b"0o102666\n",
-                 marks=mark_known_issue("chown(-1, -1) from an outer PID namespace clears setgid")),
+                 marks=mark_known_issue("chown(-1, -1) from an outer PID namespace clears setgid",
+                                        failure=".stdout == expected_output")),
     pytest.param("--bounding-set=-sys_admin", "print(os.listxattr('file'))", b"[]\n",
-                 marks=mark_known_issue("any uid 0 of an outer PID namespace lists trusted.*")),
+                 marks=mark_known_issue("any uid 0 of an outer PID namespace lists trusted.*",
+                                        failure=".stdout == expected_output")),
 ], ids=["setgid", "member", "truncate", "new-group", "setuid", "chown", "trusted"])
 def test_caller_of_an_outer_pid_namespace_has_no_privileges(
     cluster, credentials, source, expected_output

@@ -17,7 +17,8 @@ RECORD_COUNT = 64
 FILE_BYTES = RECORD_BYTES * RECORD_COUNT
 
 
-@mark_known_issue("an unaligned write is two changes if its first page is evicted during the call")
+@mark_known_issue("an unaligned write is two changes if its first page is evicted during the call",
+                  failure="assert data.count(")
 def test_unaligned_writes_are_atomic_beside_evictions(writer, reader):
     (writer.path / "file").write_bytes(bytes(FILE_BYTES))
     with contextlib.ExitStack() as stack:
@@ -37,7 +38,8 @@ def test_unaligned_writes_are_atomic_beside_evictions(writer, reader):
                 assert data.count(data[offset], offset, offset + RECORD_BYTES) == RECORD_BYTES
 
 
-@mark_known_issue("the mount opens a mapped file to extend it, and a watch reports that")
+@mark_known_issue("the mount opens a mapped file to extend it, and a watch reports that",
+                  failure="DID NOT RAISE")
 def test_extension_reports_no_open_of_its_file(writer):
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.write(b"data")

@@ -195,6 +195,7 @@ OBSTACLES = {
 @pytest.mark.parametrize("obstacle", OBSTACLES)
 @pytest.mark.parametrize("cached_bytes", [0, pytest.param(2 * MIB, marks=mark_known_issue(
     "before Linux 7.3, ENOSPC in a cached page fails the mount if a probe cannot map the file",
+    failure="run_python_as_owner(mount",
     is_affected=KERNEL_VERSION < [7, 3],
 ))])
 def test_refused_write_fails_only_that_call_if_no_probe_can_map_the_file(

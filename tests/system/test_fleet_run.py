@@ -81,7 +81,8 @@ def test_report_permits_only_the_events_that_a_fault_or_a_new_writer_explains(
 @pytest.mark.parametrize("run_options", [
     pytest.param(RUN_OPTIONS, id="uncapped"),
     pytest.param(CAPPED_RUN_OPTIONS, id="capped",
-                 marks=mark_known_issue("an upgrade beside a capped link can cause elections")),
+                 marks=mark_known_issue("an upgrade beside a capped link can cause elections",
+                                        failure="report.returncode == 0")),
 ])
 def test_run_on_five_namespaces_has_no_failure(
     cluster_directory_factory, is_full_size, run_options

@@ -55,7 +55,8 @@ READ_ONLY_SYSFS = [
     pytest.param(READ_ONLY_SYSFS, (6500, 0), id="read-only-sysfs"),
     pytest.param([], (0, 6500), id="root-burst"),
     pytest.param(READ_ONLY_SYSFS, (0, 6500), id="read-only-sysfs-burst", marks=mark_known_issue(
-        "without root and a writable /sys, a mount in a full memory cgroup can block or be killed"
+        "without root and a writable /sys, a mount in a full memory cgroup can block or be killed",
+        failure="process.wait(timeout=400)"
     )),
 ])
 def test_job_survives_the_growth_of_its_mount(limited_cluster, prefix, link_counts):  # noqa: F811
@@ -81,7 +82,8 @@ def test_refill_of_the_reserve_stays_within_the_limit(limited_cluster, open_flag
     )
 
 
-@mark_known_issue("a mount's reserve can leave too little of the memory limit for its job")
+@mark_known_issue("a mount's reserve can leave too little of the memory limit for its job",
+                  failure="limited_cluster.run(")
 def test_job_may_use_the_memory_of_an_unused_reserve(limited_cluster):  # noqa: F811
     volume = f"v:{limited_cluster.make_path('job')}"
     limited_cluster.run("run", "--volume", volume, "--", sys.executable, "-c", "b'x' * (68 << 20)")

@@ -39,7 +39,8 @@ def spawn_device_user(*command):
 
 
 @pytest.mark.timeout(600)
-@mark_known_issue("an export is killed if the dirty pages of its device fill its memory cgroup")
+@mark_known_issue("an export is killed if the dirty pages of its device fill its memory cgroup",
+                  failure="job.poll(), export.poll()")
 def test_export_saves_more_dirty_pages_than_fit_its_cgroup(cluster, limited_cluster):  # noqa: F811
     socket_path = cluster.make_path("nbd.sock")
     name = cluster.create_volume("disk", kind="block", size=DEVICE_MIB * MIB)

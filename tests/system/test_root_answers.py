@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness.known_issues import mark_known_issue, run_disabled_test
+from harness.known_issues import GOOGLETEST_FAILURE, mark_known_issue, run_disabled_test
 from harness.monitor import Monitor
 from harness.processes import pause_processes
 from harness.programs import EXIT_CODES, assert_error
@@ -78,7 +78,8 @@ def test_recovery_by_a_minority_needs_force(start_cluster):
         assert cluster.run_json("status")["unreported_node_count"] == 0
 
 
-@mark_known_issue("`lost` is false if the root and the volume have left an isolated set of nodes")
+@mark_known_issue("`lost` is false if the root and the volume have left an isolated set of nodes",
+                  failure=GOOGLETEST_FAILURE)
 def test_loss_is_not_reported_after_both_groups_have_left_the_first_nodes():
     run_disabled_test("sim_test", "FalseLoss.*")
 

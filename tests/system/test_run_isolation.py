@@ -245,7 +245,8 @@ def test_job_fails_after_a_brief_cover_in_a_large_mount_table(cluster, tmp_path)
 
 
 @requires_root
-@mark_known_issue("a cover that leaves before `run` has read the mount table is not noticed")
+@mark_known_issue("a cover that leaves before `run` has read the mount table is not noticed",
+                  failure="finish_job(job) == 1")
 def test_job_fails_after_a_cover_while_run_was_paused(cluster, tmp_path):
     script = "touch $0/file; read line"
     job = start_job(cluster, "job", tmp_path, script=script)

@@ -269,7 +269,8 @@ def test_command_of_another_user_cannot_read_the_secret(cluster, tmp_path):
     assert (result.stdout, result.stderr.count(b"Permission denied")) == (b"", 3)
 
 
-@mark_known_issue("without --user, the command of `ramvol run --cache` can read the secret file")
+@mark_known_issue("without --user, the command of `ramvol run --cache` can read the secret file",
+                  failure=".returncode == 1")
 def test_command_of_the_same_user_cannot_read_the_secret(cluster, tmp_path):
     job = ("run", "--size", "1MiB", "--cache", f"key:{tmp_path}", "--", "test", "-r")
     assert cluster.run(*job, cluster.directory / "secret", check=False).returncode == 1

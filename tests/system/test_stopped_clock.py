@@ -60,14 +60,16 @@ def test_write_is_refused(cluster, options):
 
 
 @pytest.mark.parametrize("options", [[], pytest.param(["--lease-reads"], marks=mark_known_issue(
-    "a writer whose clock has stopped reads its old data from memory"
+    "a writer whose clock has stopped reads its old data from memory",
+    failure="isinstance(future.exception()"
 ))], ids="".join)
 def test_read_has_no_old_data(cluster, options):
     future, _ = call_after_takeover(cluster, options, Path.read_bytes)
     assert isinstance(future.exception(), OSError) or future.result() == b"new"
 
 
-@mark_known_issue("a leased reader whose clock has stopped reads old data from memory")
+@mark_known_issue("a leased reader whose clock has stopped reads old data from memory",
+                  failure="isinstance(future.exception()")
 def test_leased_reader_has_no_old_data(start_cluster):
     cluster = start_cluster(uses_namespaces=True)
     cluster.create_volume("v")

@@ -4,9 +4,11 @@ import pytest
 
 from harness.programs import BUILD_DIRECTORY, run_command
 
+GOOGLETEST_FAILURE = "[  FAILED  ]"  # An assertion of a C++ test, and no crash.
+
 
 def mark_known_issue(
-    reason: str, *, failure: str = "", is_affected: bool = True
+    reason: str, *, failure: str, is_affected: bool = True
 ) -> pytest.MarkDecorator:
     """If `is_affected`, expect the one failure whose statement or message contains `failure`.
 
