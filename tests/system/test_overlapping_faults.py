@@ -3,6 +3,7 @@
 import os
 import re
 import select
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -84,6 +85,61 @@ def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
             duration = time.monotonic() - start_time
 
     assert duration < FAILOVER_SECONDS
+
+
+@mark_known_issue("a follower dates a grant from the end of its own pause",
+                  failure="max(durations) < FAILOVER_SECONDS")
+def test_takeover_under_a_resumed_follower_ends_within_10_s(start_cluster):
+    cluster = start_cluster(4)
+    names = [
+        cluster.create_volume(f"volume-{index}", "--near", "node-0", kind="block", size="1MiB")
+        for index in range(24)
+    ]
+
+    def measure_takeover(name):
+        cluster.run("write", name, "--wait", "30s", input=b"new")
+        return time.monotonic() - kill_time
+
+    with ThreadPoolExecutor(len(names)) as executor:
+        with cluster.pause_daemons("node-1"):
+            writers = [cluster.spawn("write", name, stdin=subprocess.PIPE)[0] for name in names]
+            wait_until(lambda: all(cluster.get_volume_info(name)["attached"] for name in names),
+                       "every volume has its writer")
+            for process in writers:
+                process.kill()
+            kill_time = time.monotonic()
+            results = executor.map(measure_takeover, names)
+            time.sleep(6)
+        time.sleep(0.5)
+        cluster.run("node", "drain", "node-0", "--no-wait")
+        durations = list(results)
+
+    assert max(durations) < FAILOVER_SECONDS
+
+
+@mark_known_issue("a read times out although its data moves", failure="not any(exit_codes)")
+def test_reads_of_a_sealed_volume_survive_a_slow_link(start_cluster):
+    cluster = start_cluster(4, uses_namespaces=True)
+    with mount_volume(cluster, cluster.create_volume("files")) as writer:
+        (writer.path / "file").write_bytes(os.urandom(30 << 20))
+    cluster.run("volume", "seal", "files")
+    (node_name,) = set(cluster.hosts) - set(cluster.get_replica_nodes("files"))
+    host = cluster.hosts[node_name]
+    with ExitStack() as stack:
+        readers = [
+            stack.enter_context(mount_volume(host, "files", "--read-only")) for _ in range(3)
+        ]
+        cluster.limit_rate(node_name, 60_000)
+        processes = [
+            cluster.spawn(f"if={reader.path}/file", "of=/dev/null", "bs=1M", f"skip={9 * index}",
+                          "count=2", program=Path("dd"))[0]
+            for index, reader in enumerate(readers)
+        ]
+        time.sleep(2 * FAILOVER_SECONDS)
+        cluster.remove_rate_limit(node_name)
+        exit_codes = [process.wait(60) for process in processes]
+
+    assert not any(exit_codes)
 
 
 @mark_known_issue("a successor's first write can wait for both its predecessor and a paused reader",
