@@ -13,3 +13,8 @@ All three fixes are in the command, so they work with daemons of 0.4.0.
 **Cost.** A layer that is unavailable only for a moment is copied needlessly.
 
 **Tests.** `test_salvage_layers.py`.
+
+## The first fix read the wrong state
+
+A tester found that a salvage then copied every healthy layer above a lost one, and failed near a quota. A volume's reported state is the worst of its own and its layers'. That state also stays `degraded` for seconds after a loss, so a prompt salvage shared a doomed layer.
+The salvage now counts the layer's own voters that are up. `test_copy_shares_a_healthy_layer_above_a_lost_one` covers the first case. A loss that the root has not yet noticed still leaves the layer shared.

@@ -235,7 +235,15 @@ Result<bool> needs_layer_copy(ClusterClient& client, const VolumeRoute& layer) {
   }
   return client.call_root<control::VolumeSummary>(&RootClient::get_volume_info, layer.name)
       .map([](const control::VolumeSummary& volume) {
-        return volume.state() >= control::VOLUME_UNAVAILABLE;
+        // The state also covers the layers below this one, and follows a loss only after seconds.
+        int majority_margin = 0;
+        for (const control::ReplicaSummary& replica : volume.replicas()) {
+          if (replica.role() != "learner") {
+            const bool is_up = replica.condition() == "current" || replica.condition() == "behind";
+            majority_margin += is_up ? 1 : -1;
+          }
+        }
+        return majority_margin <= 0;
       });
 }
 

@@ -43,6 +43,23 @@ def test_copy_does_not_depend_on_an_unavailable_layer(cluster):
     assert_complete_copy(cluster)
 
 
+def test_copy_shares_a_healthy_layer_above_a_lost_one(cluster):
+    parent_nodes = set(cluster.get_replica_nodes("parent"))
+    for index in range(20):  # Placement is not deterministic.
+        middle = f"middle-{index}"
+        cluster.run("volume", "clone", "parent", middle)
+        if len(parent_nodes & set(cluster.get_replica_nodes(middle))) < 2:
+            break
+    cluster.run("run", "--volume", f"{middle}:{cluster.make_path('mount')}", "--seal", "--", "true")
+    cluster.run("volume", "verify", middle)
+    cluster.run("volume", "clone", middle, "top")
+    lose_volume(cluster, "parent")
+    cluster.run("volume", "salvage", "top", "copy")
+    layers = cluster.get_volume_info("copy")["layers"]
+    assert middle in layers and "parent" not in layers
+    assert_complete_copy(cluster)
+
+
 def test_copy_of_a_layer_would_not_outlive_a_killed_salvage(cluster):
     survivor = lose_volume(cluster, "parent")
 
