@@ -80,7 +80,7 @@ class Catalog {
     publication.set_key(key);
     publication.set_volume_id(get_value(state_.add_volume(std::move(volume)).volume_id));
     publication.set_ttl_ns(Duration(kDefaultCacheTtl).count());
-    RAMVOL_CHECK(publish_version(state_, tenant_id, claims, publication, Time{}).has_value());
+    RAMVOL_CHECK(publish_version(state_, tenant_id, claims, publication).has_value());
     finish_step();
   }
 
