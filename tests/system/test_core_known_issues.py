@@ -45,13 +45,13 @@ def test_reads_beside_short_cuts():
     run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
 
 
-@mark_known_issue("a write does not time out while its data moves slowly", failure="took 1")
+@mark_known_issue("a write does not time out while its data moves slowly", failure="a write of")
 def test_large_write_with_the_minimal_budget():
     run_disabled_test("sim_test", "DISABLED_RenewalRounds/MinimalBudget.*")
 
 
 @mark_known_issue("a write does not time out while its data moves between faults",
-                  failure="a write of")
+                  failure="took 1")
 def test_write_beside_a_series_of_crashes():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
 
