@@ -218,6 +218,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)
 - [Two deletions of a key did not stop running jobs](bugs/deletion-of-absent-or-skipped-key.md)
 - [Three faults in the salvage of a clone](bugs/salvage-of-layers.md)
+- [A deleted volume reappeared after a root recovery](bugs/deleted-volume-after-root-recovery.md)
 - [Rebuilds stopped at 48 recorded replicas](bugs/full-record-blocked-rebuilds.md)
 - [Former root voters on dead nodes ended the lease](bugs/dead-former-voters-ended-the-lease.md)
 - [The root's remaining losses and wrong answers: attempts and proofs](bugs/open-faults-of-the-root.md)

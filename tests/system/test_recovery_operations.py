@@ -3,6 +3,7 @@
 import random
 
 from harness.history import run_checked_load
+from harness.known_issues import mark_known_issue
 from harness.segments import PAGE_SIZE, map_segment
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
@@ -73,6 +74,8 @@ def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
     stored_data.assert_intact()
 
 
+@mark_known_issue("a volume that was deleted just before the loss of the root can reappear",
+                  failure="assert not list_deleted_volumes()")
 def test_recover_root_restores_volumes_from_node_reports(start_cluster):
     cluster = start_cluster(9, "256MiB")
     stored_data = StoredData(cluster, MIB)
@@ -89,6 +92,9 @@ def test_recover_root_restores_volumes_from_node_reports(start_cluster):
     volume = stored_data.volume_names.pop()
     cluster.write_volume(volume, bytes(MIB))
 
+    def list_deleted_volumes():
+        return {item["name"] for item in cluster.run_json("volume", "list")} & set(lost_names)
+
     with run_checked_load(cluster, [volume]):
         cluster.kill_anchors(*lost_nodes)
         cluster.run("cluster", "recover-root")
@@ -97,7 +103,10 @@ def test_recover_root_restores_volumes_from_node_reports(start_cluster):
             lambda: {item["name"] for item in cluster.run_json("volume", "list")} >= expected_names,
             "every volume was listed",
         )
-        cluster.wait_until_settled()
+        try:
+            cluster.wait_until_settled()
+        finally:  # Such a volume is unavailable, so the cluster cannot settle.
+            assert not list_deleted_volumes()
         stored_data.add_volume("after-recovery")
     stored_data.assert_intact()
     logs = "".join(path.read_text() for path in cluster.directory.glob("node-*.log"))
