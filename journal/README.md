@@ -184,6 +184,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The CPU time of 800 nodes on one machine](measurements/fleet-cpu.md)
 - [Separate machines](measurements/separate-machines.md)
 - [The main job at full size](measurements/main-job.md)
+- [The main job at full size, with caches and outputs](measurements/main-job-0.5.md)
 - [C6 with version 0.4.0](measurements/fleet-0.4.md)
 - [The fleet's figures before flow control by credits](measurements/first-fleet-figures.md)
 

@@ -5,7 +5,7 @@ One machine cannot answer that: the processes of 30,000 mounts exceed its memory
 
 ## Set-up
 
-[`bench/main_job.py`](../../docs/main-job.md) ran on 100 virtual machines with 4 EPYC cores, 16 GiB and Linux 7.3, with TLS. Each had 8 nodes and 300 jobs.
+This is the run of 0.4.0; [that of 0.5.0](main-job-0.5.md) has another job. The `bench/main_job.py` of `edc7ec7` ran on 100 virtual machines with 4 EPYC cores, 16 GiB and Linux 7.3, with TLS. Each had 8 nodes and 300 jobs.
 The counts of jobs and nodes are full. **The machines and the data are scaled down:** a real fleet has one node and 38 jobs on a larger machine, and a job here has 60 files with 0.52 MB and an artifact of 0.14 MB.
 The network is a tunnel on the same cores. Plain TCP had a round trip of 1.9 ms, and a machine sent 162 MB/s (35 at least) while all others did. Every figure is from a single run.
 
