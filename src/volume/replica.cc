@@ -13,6 +13,8 @@ namespace ramvol {
 namespace {
 
 constexpr std::uint64_t kNearlyFullPercent = 90;
+// The heartbeats of this time let the followers of a sealed volume apply and release their logs.
+constexpr Duration kSealedDormancyDelay = 1s;
 
 bool needs_attachment(RequestType type) {
   return type == RequestType::kRead || type == RequestType::kGrant ||
@@ -42,12 +44,16 @@ Replica::Replica(VolumeContext& context, SlotIndex slot_index)
 
 void Replica::handle_request(const Requester& requester, const ClientRequest& request,
                              Bytes trailer, Bytes payload) {
-  record_activity();
+  const Duration now = context_.raft.get_running_time();
   if (requester.connection_id != kNoConnection) {
-    context_.write_admission.record_request(store_.tenant_id, activity_time_);
+    context_.write_admission.record_request(store_.tenant_id, now);
   }
-  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {
+  if ((request.flags & ClientRequest::kIsLayerRead) != 0) {  // It needs no other member.
     return handle_layer_request(requester, request, trailer);
+  }
+  record_activity();
+  if (request.writer_term == WriterTerm{} && request.type != RequestType::kProbe) {
+    reader_activity_time_ = now;
   }
   // Only an attach asks for the parameters. A replaced volume keeps its readers, and gets no more.
   if ((store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) ||
@@ -342,10 +348,14 @@ void Replica::record_activity() {
 
 // Only the ticks end an attachment or a ttl, and repeat the requests of a repair.
 bool Replica::is_idle() const {
-  if (context_.raft.get_running_time() - activity_time_ < context_.raft.tuning.dormancy_delay) {
+  const VolumeState& state = store_.get_volume_state();
+  const Duration now = context_.raft.get_running_time();
+  const Duration delay = context_.raft.tuning.dormancy_delay;
+  if (now - activity_time_ <
+          (state.is_sealed != 0 ? std::min(delay, kSealedDormancyDelay) : delay) ||
+      now - delay < reader_activity_time_) {
     return false;
   }
-  const VolumeState& state = store_.get_volume_state();
   return store_.identity->parameters.ttl == Duration::zero() && state.awaits_lapse == 0 &&
          (state.renewal_index == 0 ||
           raft_.get_state().get_group_time() >= get_attachment_expiry_time(store_)) &&

@@ -96,7 +96,8 @@ class Replica {
   CopyTarget copy_target_;
   DelayedCallFilter delayed_call_filter_;
   Duration activity_time_ = context_.raft.get_running_time();
-  bool is_quorum_waiting_ = false;  // As of the latest heartbeat.
+  Duration reader_activity_time_ = Duration::min();  // Of the last request without a writer_term.
+  bool is_quorum_waiting_ = false;                   // As of the latest heartbeat.
 };
 
 }  // namespace ramvol

@@ -55,6 +55,19 @@ TEST_F(DormantGroup, ServesAtOnce) {
   EXPECT_FALSE(has_new_leader());
 }
 
+TEST_F(DormantGroup, SendsNothingTwoSecondsAfterItsSealUnlessItHasAReader) {
+  const Attachment last_writer = cluster.attach_writer(volume_id).value();
+  ASSERT_OK(last_writer.write_bytes(0, "sealed"));
+  ASSERT_OK(last_writer.start_release(ReleaseAction::kSeal).wait_for_result());
+  cluster.advance_time(2s);
+  EXPECT_EQ(count_group_messages(5s), 0);
+
+  EXPECT_EQ(read_text(6), "sealed");
+  cluster.advance_time(2s);
+
+  EXPECT_GT(count_group_messages(5s), 50);
+}
+
 TEST_F(DormantGroup, ReplacesASilentLeaderWithoutAClient) {
   node_a.pause_host();
 
