@@ -9,8 +9,10 @@ void ChunkFetcher::fetch_chunk(const ChunkKey& key, const SharedPermit& permit, 
   if (tier != CacheTier::kClient || popular_volumes_.contains(key.volume_id)) {
     mark_popular(key.volume_id);
   }
+  const bool is_small =
+      tier == CacheTier::kClient && permit->stored_bytes <= node_cache_tuning::kMaxSmallVolumeBytes;
   const auto [entry, is_new] = fetches_.try_emplace(
-      key, Fetch{permit, tier, is_prefetch, SourceSelector(directory_, peers_)});
+      key, Fetch{permit, tier, is_prefetch, SourceSelector(directory_, peers_, is_small)});
   Fetch& fetch = entry->second;
   fetch.callbacks.push_back(std::move(callback));
   fetch.tier = std::min(fetch.tier, tier);

@@ -47,6 +47,9 @@ class PeerClient final : private LinkListener {
 
   // Returns whether the node has recently been silent or slow.
   [[nodiscard]] bool is_bypassed(Incarnation node) const;
+  [[nodiscard]] bool is_connected(Incarnation node) const {
+    return links_.find_connection(node) != kNoConnection;
+  }
   [[nodiscard]] bool has_open_requests() const { return open_request_count_ > 0; }
 
   Time poll_links(Time now) { return links_.poll(now); }

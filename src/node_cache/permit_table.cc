@@ -21,16 +21,14 @@ void PermitTable::acquire_permit(const NodeCacheRequest& claim, TokenId token_id
     if (entry.permit) {
       renewal.request.replica_nodes = entry.permit->request.replica_nodes;
     }
-    request_permit(key, renewal, SourceSelector(directory_, peers_));
+    request_permit(key, renewal, SourceSelector(directory_, peers_, /*uses_one_replica=*/true));
   }
 }
 
 void PermitTable::request_permit(const PermitKey& key, const VolumePermit& claim,
                                  SourceSelector selector) {
-  // Each node prefers another replica, as if it asked for a stream of its own.
   const std::optional<ChunkSource> source = selector.select_source(
-      {.volume_id = key.volume_id, .stream_id = directory_.get_own_node().high},
-      claim.request.replica_nodes, CacheTier::kHomeOwner);
+      {.volume_id = key.volume_id}, claim.request.replica_nodes, CacheTier::kHomeOwner);
   if (!source) {
     return complete_renewal(key, nullptr, Time::min());
   }

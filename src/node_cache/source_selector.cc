@@ -29,9 +29,22 @@ std::optional<ChunkSource> SourceSelector::select_source(const ChunkKey& key,
       return ChunkSource{*owner, owner_tier};
     }
   }
-  const NodeEntry* replica = directory_->select_replica(key, replica_nodes, is_unusable);
+  // Each node prefers another replica, as if it asked for a stream of its own.
+  const ChunkKey replica_key =
+      uses_one_replica_
+          ? ChunkKey{.volume_id = key.volume_id, .stream_id = directory_->get_own_node().high}
+          : key;
+  const NodeEntry* replica = nullptr;
+  if (uses_one_replica_) {
+    replica = directory_->select_replica(replica_key, replica_nodes, [&](Incarnation node) {
+      return is_unusable(node) || !peers_->is_connected(node);
+    });
+  }
   if (replica == nullptr) {
-    replica = directory_->select_replica(key, replica_nodes,
+    replica = directory_->select_replica(replica_key, replica_nodes, is_unusable);
+  }
+  if (replica == nullptr) {
+    replica = directory_->select_replica(replica_key, replica_nodes,
                                          [this](Incarnation node) { return has_failed(node); });
   }
   return replica != nullptr ? std::optional(ChunkSource{*replica, CacheTier::kReplica})

@@ -17,8 +17,10 @@ struct ChunkSource {
 
 class SourceSelector {
  public:
-  SourceSelector(const NodeDirectory& directory, const PeerClient& peers)
-      : directory_(&directory), peers_(&peers) {}
+  // With `uses_one_replica`, all requests of this node for a volume go to the same replica, and
+  // preferably to one that needs no new connection. Otherwise the replicas take turns.
+  SourceSelector(const NodeDirectory& directory, const PeerClient& peers, bool uses_one_replica)
+      : directory_(&directory), peers_(&peers), uses_one_replica_(uses_one_replica) {}
 
   // Returns a source whose tier is below `tier`, or nothing once every replica has failed.
   [[nodiscard]] std::optional<ChunkSource> select_source(const ChunkKey& key,
@@ -33,6 +35,7 @@ class SourceSelector {
 
   const NodeDirectory* directory_;
   const PeerClient* peers_;
+  bool uses_one_replica_;
   absl::InlinedVector<Incarnation, 2> failed_nodes_;
   std::size_t owner_attempt_count_ = 0;
 };

@@ -48,6 +48,8 @@ inline constexpr Duration kDirectoryTimeout = 1s;
 // This many adjacent chunks of a stream have the same owners and replica, which can then answer
 // them with one system call.
 inline constexpr std::uint64_t kChunksPerOwner = 4;
+// A node fetches a volume of at most this size from one replica. Most upper layers are that small.
+inline constexpr std::uint64_t kMaxSmallVolumeBytes = 256 * kKiB;
 
 // Read-ahead starts once system calls have waited for one in this many of a volume's bytes.
 inline constexpr std::uint64_t kDenseReadRatio = 50;

@@ -79,6 +79,28 @@ TEST_F(NodeCaches, FetchTheChunksOfASingleJobOnceAndFromTheReplicas) {
   EXPECT_EQ(sum_direct_read_bytes(), 0);
 }
 
+TEST_F(NodeCaches, FetchASmallVolumeFromOneReplica) {
+  std::vector<Extent> files;
+  for (std::uint64_t stream_id = 100; stream_id < 112; ++stream_id) {
+    files.push_back({stream_id, 0, 1000});
+  }
+  const ReadPlan small_plan = create_sealed_volume(red, "small", files);
+  const SimulatedNode& node = *list_nodes_without_replica(small_plan.route.volume_id).front();
+  std::set<const Host*> sources;
+  network.set_frame_filter([&](const Host&, const Host& target, const Frame& frame) {
+    if (frame.type == FrameType::kCacheRequest) {
+      sources.insert(&target);
+    }
+    return FrameAction::kDeliver;
+  });
+
+  start_job(node, red, small_plan);
+  EXPECT_TRUE(wait_for_jobs());
+
+  network.set_frame_filter({});
+  EXPECT_EQ(sources.size(), 1);
+}
+
 TEST_F(NodeCaches, SpreadTheLoadOfManyJobsOverTheNodes) {
   for (int round = 0; round < 3; ++round) {
     start_job_on_each_node();
