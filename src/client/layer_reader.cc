@@ -1,23 +1,36 @@
 #include "client/layer_reader.h"
 
+#include <algorithm>
+
 #include "client/verdict_error.h"
 
 namespace ramvol {
+namespace {
+
+// The first reads precede the measurements, and those of many clients must not meet at one replica.
+ReplicaId select_first_replica(Runtime& runtime, std::span<const Member> members) {
+  const auto is_local_voter = [&](const Member& member) {
+    return member.is_voter() && runtime.is_local_address(member.address);
+  };
+  return std::ranges::count_if(members, is_local_voter) == 1
+             ? std::ranges::find_if(members, is_local_voter)->replica_id
+             : members[runtime.generate_random() % members.size()].replica_id;
+}
+
+}  // namespace
 
 LayerReader::LayerReader(Dispatcher& dispatcher, const VolumeRoute& clone)
     : dispatcher_(dispatcher) {
   for (VolumeRoute layer : clone.layers) {
     layer.clone_id = clone.volume_id;
     layer.name = fmt::format("{} (a layer of {})", layer.name, clone.name);
-    // The first reads precede the measurements, and those of many clients must not meet at one
-    // replica.
     if (const auto members = layer.configuration.get_members(); !members.empty()) {
-      layer.leader_hint =
-          members[dispatcher.get_runtime().generate_random() % members.size()].replica_id;
+      layer.leader_hint = select_first_replica(dispatcher.get_runtime(), members);
     }
     Channel& channel = *channels_.emplace_back(std::make_shared<Channel>(dispatcher, layer));
     channel.spread_reads();
-    if (!dispatcher.get_node_cache().is_usable(channel)) {
+    if (channel.find_only_local_voter() == kNoReplica &&
+        !dispatcher.get_node_cache().is_usable(channel)) {
       channel.open_links();
     }
   }

@@ -44,6 +44,11 @@ bool ReplicaSelector::is_usable(const Voter& voter) const {
   return !voter.has_failed && links_.find_connection(voter.member->incarnation) != kNoConnection;
 }
 
+bool ReplicaSelector::has_usable_local_voter() const {
+  const auto voter = std::ranges::find(voters_, only_local_id_, &Voter::replica_id);
+  return voter != voters_.end() && is_usable(*voter);
+}
+
 const Member* ReplicaSelector::select_server(ReplicaId preferred_id) const {
   absl::InlinedVector<const Voter*, 3> candidates;
   Duration shortest_time = Duration::max();

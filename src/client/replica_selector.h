@@ -18,6 +18,8 @@ class ReplicaSelector {
   // Returns the voter on this machine, or kNoReplica if there is none or more than one.
   [[nodiscard]] ReplicaId get_only_local_id() const { return only_local_id_; }
   [[nodiscard]] bool has_local_voter() const { return has_local_voter_; }
+  // Returns whether select_server() returns the only local voter.
+  [[nodiscard]] bool has_usable_local_voter() const;
 
   // Returns the only local voter, or else the near voter with the fewest open pages. Clients break
   // ties differently. Unless `preferred_id` is kNoReplica, others serve only its excess load.
@@ -38,8 +40,8 @@ class ReplicaSelector {
   void record_failure(ReplicaId replica_id);
   void record_round_trip(ReplicaId replica_id, Duration round_trip_time);
 
-  // Call it for each batch of reads. Returns whether all members should now be probed, which opens
-  // their links and measures their round-trip times.
+  // Call it for each batch of reads that could use another voter. Returns whether all members
+  // should now be probed, which opens their links and measures their round-trip times.
   bool check_survey(Time now);
 
  private:

@@ -1,6 +1,7 @@
 // Clones: their layers' reads, references, states and reservations.
 #include <gmock/gmock.h>
 
+#include "sim/runtime/frame_description.h"
 #include "sim/scenarios/clone_scenario.h"
 #include "wire/client_messages.h"
 #include "wire/peer_messages.h"
@@ -118,6 +119,52 @@ TEST_F(Clones, SpreadTheirReadsOverTheReplicasOfAParent) {
     EXPECT_GE(node->get_data_plane()->get_counters().read_bytes - read_bytes,
               kReaderCount / 6 * kTextExtent.length);
   }
+}
+
+TEST_F(Clones, ConnectOnlyToTheLocalReplicaOfALayer) {
+  const VolumeId parent_id = create_parent("parent", "inherits");
+  const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_converged(parent_id); }));
+  for (const SimulatedNode* node : get_voters(parent_id)) {
+    SimulatedClient& client = cluster.add_client({.colocated_node = node});
+    std::set<const Host*> targets;
+    network.set_frame_filter([&](const Host& source, const Host& target, const Frame& frame) {
+      if (&source == &client && frame.type == FrameType::kClientRequest &&
+          load_record<ClientRequest>(frame.body).volume_id == parent_id) {
+        targets.insert(&target);
+      }
+      return FrameAction::kDeliver;
+    });
+    const Attachment clone =
+        client.start_attach(clone_id, /*is_writer=*/true).wait_for_result().value();
+
+    EXPECT_EQ(read_layer(clone, 0), "inherits");
+    EXPECT_EQ(read_layer(clone, 0), "inherits");
+    cluster.advance_time(100ms);
+
+    network.set_frame_filter({});
+    EXPECT_THAT(targets, testing::ElementsAre(node));
+    EXPECT_OK(clone.release_attachment());
+  }
+}
+
+TEST_F(Clones, ReadALayerWithoutWakingItsGroup) {
+  const VolumeId parent_id = create_parent("parent", "inherits");
+  const Attachment clone =
+      cluster.attach_reader(clone_volume("parent", "clone").value().volume_id).value();
+  cluster.advance_time(15s);
+  int message_count = 0;
+  network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    const auto message = parse_raft_message(frame);
+    message_count += message && message->volume_id == parent_id ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+
+  EXPECT_EQ(read_layer(clone, 0), "inherits");
+  cluster.advance_time(1s);
+
+  network.set_frame_filter({});
+  EXPECT_EQ(message_count, 0);
 }
 
 TEST_F(Clones, PrefetchFromALayerAsBulk) {

@@ -54,6 +54,22 @@ TEST_F(IdleLinks, ToFollowersClose) {
   EXPECT_THAT(Network::list_connected_hosts(client), testing::Each(&node_a));
 }
 
+TEST_F(IdleLinks, OfAWriterOpenToFollowersOnlyForRepeatedConfirmedReads) {
+  for (int read_index = 0; read_index < 10; ++read_index) {
+    ASSERT_OK(writer.start_read(0, 1, /*min_log_index=*/0).wait_for_result());
+  }
+  ASSERT_OK(writer.read_bytes(0, 1));
+  ASSERT_OK(writer.read_bytes(0, 1));
+  cluster.advance_time(100ms);
+  EXPECT_THAT(Network::list_connected_hosts(writer.get_client()), testing::Each(&node_a));
+
+  ASSERT_OK(writer.read_bytes(0, 1));
+  ASSERT_OK(writer.read_bytes(0, 1));
+  cluster.advance_time(100ms);
+
+  EXPECT_THAT(Network::list_connected_hosts(writer.get_client()), testing::Contains(&node_b));
+}
+
 TEST_F(IdleLinks, RarelyCloseForAClientThatReadsAtLongIntervals) {
   count_connections();
   for (int read_index = 0; read_index < 50; ++read_index) {
