@@ -72,11 +72,11 @@ FileResult<ThreadDescriptor> clone_block_mount(const std::string& directory, int
 
 }  // namespace
 
-std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, fuse_session* session,
-                                               const std::string& source,
+std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, MountTableEvents& table_events,
+                                               fuse_session* session, const std::string& source,
                                                const std::string& mount_target,
                                                const std::string& directory) {
-  std::unique_ptr<BlockMount> self(new BlockMount(loop));
+  std::unique_ptr<BlockMount> self(new BlockMount(loop, table_events));
   if (geteuid() != 0 || !sends_syncfs() || !self->mount_session(session, source, mount_target)) {
     return nullptr;
   }
@@ -87,11 +87,7 @@ std::unique_ptr<BlockMount> BlockMount::create(EventLoop& loop, fuse_session* se
   return self;
 }
 
-BlockMount::~BlockMount() {
-  if (mount_table_.is_valid()) {
-    loop_.unwatch_descriptor(mount_table_.get());
-  }
-}
+BlockMount::~BlockMount() { table_events_.remove_observer(this); }
 
 // The mount table shows the path of the device as it was given. So that is `source`, in the
 // working directory of a thread.
@@ -116,15 +112,8 @@ bool BlockMount::keep_superblock(const std::string& directory) {
   }
   detached_root_.reset(root->release());
   thread_ = HelperThread::start(loop_, {detached_root_.get()}).value_or(nullptr);
-  FileDescriptor mount_table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  if (!thread_ ||
-      !loop_.watch_descriptor(mount_table.get(), [this] { release_if_detached(); }, EPOLLPRI)) {
-    return false;
-  }
-  mount_table_ = std::move(mount_table);
   mounted_device_ = MountedDevice(device_number_);
-  release_if_detached();
-  return true;
+  return thread_ && table_events_.add_observer(this, [this] { release_if_detached(); });
 }
 
 void BlockMount::release_if_detached() {

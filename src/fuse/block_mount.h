@@ -14,6 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/helper_thread.h"
+#include "fuse/mount_table_events.h"
 #include "os/mount_status.h"
 
 namespace ramvol {
@@ -22,8 +23,8 @@ class BlockMount {
  public:
   // `session` has the options blkdev and fsname=`source`. Returns null, with nothing mounted,
   // without root, a loop device or a kernel that would send FUSE_SYNCFS.
-  static std::unique_ptr<BlockMount> create(EventLoop& loop, fuse_session* session,
-                                            const std::string& source,
+  static std::unique_ptr<BlockMount> create(EventLoop& loop, MountTableEvents& table_events,
+                                            fuse_session* session, const std::string& source,
                                             const std::string& mount_target,
                                             const std::string& directory);
   // /dev/fuse must be closed first.
@@ -39,7 +40,8 @@ class BlockMount {
   }
 
  private:
-  explicit BlockMount(EventLoop& loop) : loop_(loop) {}
+  BlockMount(EventLoop& loop, MountTableEvents& table_events)
+      : loop_(loop), table_events_(table_events) {}
 
   bool mount_session(fuse_session* session, const std::string& source,
                      const std::string& mount_target);
@@ -47,13 +49,13 @@ class BlockMount {
   void release_if_detached();
 
   EventLoop& loop_;
+  MountTableEvents& table_events_;
   std::function<void()> detach_observer_ = [] {};
   dev_t device_number_ = 0;
   FileDescriptor device_;
   // Makes an exit close /dev/fuse before it can end the namespace, also without a second mount.
   FileDescriptor mount_namespace_;
   FileDescriptor detached_root_;
-  FileDescriptor mount_table_;
   MountedDevice mounted_device_;
   std::unique_ptr<HelperThread> thread_;  // Closes the last copy of detached_root_.
 };

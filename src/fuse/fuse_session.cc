@@ -78,9 +78,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const O
   self->request_observer_ = options.request_observer;
   self->session_ = create_session(options, operations, self.get(), options.needs_syncfs);
   if (self->session_ != nullptr && options.needs_syncfs) {
-    self->block_mount_ =
-        BlockMount::create(loop, self->session_, options.volume_name + options.source_suffix,
-                           options.mount_target, options.directory);
+    self->block_mount_ = BlockMount::create(loop, *options.table_events, self->session_,
+                                            options.volume_name + options.source_suffix,
+                                            options.mount_target, options.directory);
     if (!self->block_mount_) {
       fuse_session_destroy(self->session_);
       self->session_ = create_session(options, operations, self.get(), /*has_block_device=*/false);

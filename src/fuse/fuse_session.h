@@ -39,6 +39,7 @@ class FuseSession {
     std::string mount_target;
     std::string volume_name;
     std::string source_suffix;
+    MountTableEvents* table_events = nullptr;
     std::shared_ptr<RequestObserver> request_observer;  // May be null.
     // Called repeatedly while a killed thread waits for the reply to a request that is no query.
     // The session fails a query itself, and the kernel then ignores the reply of its handler.

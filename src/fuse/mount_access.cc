@@ -61,11 +61,14 @@ FileResult<ThreadDescriptor> mount_connection(int descriptor) {
   return ThreadDescriptor::adopt(fsmount(context->get(), FSMOUNT_CLOEXEC, 0));
 }
 
-Result<std::unique_ptr<MountAccess>> MountAccess::create(EventLoop& loop, int fuse_descriptor,
+Result<std::unique_ptr<MountAccess>> MountAccess::create(EventLoop& loop,
+                                                         MountTableEvents& table_events,
+                                                         int fuse_descriptor,
                                                          const BlockMount* block_mount,
                                                          const std::filesystem::path& directory) {
   const bool is_root = geteuid() == 0;
-  std::unique_ptr<MountAccess> self(new MountAccess(loop, is_root ? fuse_descriptor : -1));
+  std::unique_ptr<MountAccess> self(
+      new MountAccess(loop, table_events, is_root ? fuse_descriptor : -1));
   self->block_mount_ = block_mount;
   if (!is_root) {
     RAMVOL_RETURN_IF_ERROR(self->locate_mount(directory));
@@ -73,11 +76,7 @@ Result<std::unique_ptr<MountAccess>> MountAccess::create(EventLoop& loop, int fu
   return self;
 }
 
-MountAccess::~MountAccess() {
-  if (mount_table_.is_valid()) {
-    loop_.unwatch_descriptor(mount_table_.get());
-  }
-}
+MountAccess::~MountAccess() { table_events_.remove_observer(this); }
 
 Result<void> MountAccess::locate_mount(const std::filesystem::path& directory) {
   device_ = read_device(AT_FDCWD, directory.c_str());
@@ -89,16 +88,8 @@ Result<void> MountAccess::locate_mount(const std::filesystem::path& directory) {
     entry_name_ = directory.filename();
     return {};
   }
-  FileDescriptor mount_table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  if (!mount_table.is_valid()) {
-    return make_system_error("open /proc/self/mountinfo");
-  }
-  next_check_time_ = loop_.get_time();
-  RAMVOL_RETURN_IF_ERROR(loop_.watch_descriptor(
-      mount_table.get(), [this] { next_check_time_ = loop_.get_time(); }, EPOLLPRI));
-  mount_table_ = std::move(mount_table);
   mounted_device_ = MountedDevice(device_);
-  return {};
+  return table_events_.add_observer(this, [this] { next_check_time_ = loop_.get_time(); });
 }
 
 Time MountAccess::poll() {

@@ -33,7 +33,9 @@ class MountAccess {
  public:
   // `directory` is absolute, and has just been mounted with `fuse_descriptor`. `block_mount` may be
   // null.
-  static Result<std::unique_ptr<MountAccess>> create(EventLoop& loop, int fuse_descriptor,
+  static Result<std::unique_ptr<MountAccess>> create(EventLoop& loop,
+                                                     MountTableEvents& table_events,
+                                                     int fuse_descriptor,
                                                      const BlockMount* block_mount,
                                                      const std::filesystem::path& directory);
   ~MountAccess();
@@ -59,13 +61,14 @@ class MountAccess {
   void unshare_handle(const std::string& path) const;
 
  private:
-  MountAccess(EventLoop& loop, int fuse_descriptor)
-      : loop_(loop), fuse_descriptor_(fuse_descriptor) {}
+  MountAccess(EventLoop& loop, MountTableEvents& table_events, int fuse_descriptor)
+      : loop_(loop), table_events_(table_events), fuse_descriptor_(fuse_descriptor) {}
 
   Result<void> locate_mount(const std::filesystem::path& directory);
   void search_for_users();
 
   EventLoop& loop_;
+  MountTableEvents& table_events_;
   const BlockMount* block_mount_ = nullptr;
   mutable std::mutex shared_handle_mutex_;
   mutable std::set<std::string> shared_handle_paths_;  // Below /proc.
@@ -73,7 +76,6 @@ class MountAccess {
   dev_t device_ = 0;
   FileDescriptor directory_;  // The clone, or else the parent of the mount point.
   std::string entry_name_;    // Of the mount point. Empty with a clone.
-  FileDescriptor mount_table_;
   MountedDevice mounted_device_;
   Time next_check_time_ = kNever;
   std::unique_ptr<HelperThread> search_thread_;

@@ -13,7 +13,7 @@ MountPoint::MountPoint(const std::filesystem::path& directory, std::filesystem::
       mount_target_(std::move(mount_target)),
       is_target_link_(mount_target_ != directory) {}
 
-bool MountPoint::is_detached() const { return !find_mount_table_line("/proc/self", device_); }
+bool MountPoint::is_detached() const { return !mounted_device_.is_in_mount_table(); }
 
 // The link itself leads to the directory beneath the mounts.
 std::filesystem::path MountPoint::resolve_target() const {

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "os/mount_status.h"
 
 namespace ramvol {
 
@@ -35,6 +36,7 @@ class MountPoint {
   static inline bool keeps_mounts = false;
 
   dev_t device_;
+  mutable MountedDevice mounted_device_{device_};
   std::filesystem::path mount_target_;
   bool is_target_link_;
 };

@@ -89,7 +89,7 @@ Result<void> DirectoryGuard::check_directory(const fs::path& directory) {
   while (true) {
     const MountTable table;
     RAMVOL_RETURN_IF_ERROR(check_enclosing_job(table, directory));
-    checked_mounts_ = table.list_volumes();
+    checked_mounts_ = table.list_volumes(directory);
     const MountEntry* obstacle = nullptr;
     for (const MountEntry& mount : checked_mounts_) {
       if (is_within_directory(mount.directory, directory) && !table.is_covered(mount.mount_id) &&
@@ -109,7 +109,7 @@ Result<void> DirectoryGuard::check_directory(const fs::path& directory) {
 Result<MountEntry> DirectoryGuard::confirm_mount(const fs::path& directory, bool is_job) {
   const MountTable table;
   RAMVOL_RETURN_IF_ERROR(check_enclosing_job(table, directory));
-  std::vector<MountEntry> mounts = table.list_volumes();
+  std::vector<MountEntry> mounts = table.list_volumes(directory);
   std::erase_if(mounts, [&](const MountEntry& mount) {
     return !is_within_directory(mount.directory, directory) ||
            std::ranges::find(checked_mounts_, mount) != checked_mounts_.end();

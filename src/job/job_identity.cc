@@ -52,7 +52,7 @@ void export_job_id() {
 // environment, or be in another PID namespace, so either proof is enough.
 std::optional<JobMount> find_enclosing_job(const MountTable& table,
                                            const std::filesystem::path& directory) {
-  for (const MountEntry& mount : table.list_volumes()) {
+  for (const MountEntry& mount : table.list_volumes(directory)) {
     const std::pair<std::string, std::string> source = absl::StrSplit(*mount.volume_name, '@');
     const std::string& job_id = source.second;
     const std::vector<std::string> fields = absl::StrSplit(job_id, '.');

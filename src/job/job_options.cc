@@ -116,7 +116,7 @@ Result<void> link_nested_requests(std::vector<MountRequest>& requests) {
 }
 
 Result<void> append_request(std::vector<MountRequest>& requests, Result<MountRequest> request,
-                            const JobOptions& options) {
+                            const JobOptions& options, const MountTable& table) {
   RAMVOL_RETURN_IF_ERROR(request);
   if (options.user) {
     request->options.root_uid = options.user->uid;
@@ -125,7 +125,7 @@ Result<void> append_request(std::vector<MountRequest>& requests, Result<MountReq
   request->is_job = true;
   request->user = options.user;
   request->options.source_suffix = format_job_source_suffix();
-  RAMVOL_RETURN_IF_ERROR(request->resolve_directory(request->options.directory));
+  RAMVOL_RETURN_IF_ERROR(request->resolve_directory(table, request->options.directory));
   for (const MountRequest& other : requests) {
     RAMVOL_RETURN_IF_ERROR(check_compatibility(other, *request));
   }
@@ -184,19 +184,20 @@ Result<std::vector<MountRequest>> make_mount_requests(const JobOptions& options)
   if (options.user && geteuid() != 0) {
     return make_error(ErrorCode::kPermissionDenied, "--user needs root");
   }
+  const MountTable table;
   std::vector<MountRequest> requests;
   for (const MountArgument& argument : options.outputs) {
     RAMVOL_RETURN_IF_ERROR(
-        append_request(requests, make_output_request(argument, options), options));
+        append_request(requests, make_output_request(argument, options), options, table));
   }
   for (const MountArgument& argument : options.volumes) {
     RAMVOL_RETURN_IF_ERROR(
-        append_request(requests, make_volume_request(argument, options), options));
+        append_request(requests, make_volume_request(argument, options), options, table));
   }
   std::ranges::stable_sort(requests, {}, &MountRequest::volume_name);
   for (const MountArgument& argument : options.caches) {
     RAMVOL_RETURN_IF_ERROR(
-        append_request(requests, make_cache_request(argument, options), options));
+        append_request(requests, make_cache_request(argument, options), options, table));
   }
   RAMVOL_RETURN_IF_ERROR(link_nested_requests(requests));
   // A cache is mounted when it is cloned, so it follows every cache that contains it.

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstring>
 
 #include "base/error.h"
@@ -31,9 +32,12 @@ std::string get_descriptor_path(const FileDescriptor& descriptor) {
 // The kernel appends this to the path of a removed directory.
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
+// fs::read_symlink() would add an lstat.
 std::string read_descriptor_link(const FileDescriptor& descriptor) {
-  std::error_code error;
-  return fs::read_symlink(get_descriptor_path(descriptor), error);
+  std::array<char, PATH_MAX> text;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const ssize_t length =
+      readlink(get_descriptor_path(descriptor).c_str(), text.data(), text.size());
+  return {text.data(), static_cast<std::size_t>(std::max<ssize_t>(length, 0))};
 }
 
 // Returns whether `descriptor` is what a killed StagingMount leaves. Sends no FUSE request.
@@ -46,7 +50,9 @@ bool is_dead_stub(const FileDescriptor& descriptor) {
 
 fs::path find_canonical_path(const FileDescriptor& descriptor) {
   const std::string path = read_descriptor_link(descriptor);
-  return is_dead_stub(descriptor) ? path.substr(0, path.size() - kDeletedSuffix.size()) : path;
+  return path.ends_with(kDeletedSuffix) && is_dead_stub(descriptor)
+             ? path.substr(0, path.size() - kDeletedSuffix.size())
+             : path;
 }
 
 // Root follows only the system's links, such as /home -> usr/home and /var/run -> /run.
@@ -257,9 +263,10 @@ bool SymbolicLink::is_replaced() const {
                : normalize_target(current_target) != normalize_target(target);
 }
 
-Result<std::vector<SymbolicLink>> list_followed_links(const fs::path& path) {
+Result<std::vector<SymbolicLink>> list_followed_links(const MountTable& table,
+                                                      const fs::path& path) {
   PathWalk walk;
-  const fs::path target = resolve_links_outside_jobs(MountTable(), make_absolute_path(path), walk);
+  const fs::path target = resolve_links_outside_jobs(table, make_absolute_path(path), walk);
   if (const auto directory = std::ranges::find_if(walk.exited_directories, may_be_replaced);
       directory != walk.exited_directories.end()) {
     return make_directory_error(
@@ -273,8 +280,8 @@ Result<std::vector<SymbolicLink>> list_followed_links(const fs::path& path) {
   return walk.links;
 }
 
-Result<fs::path> MountDirectory::resolve_path(const fs::path& path, bool creates_missing) {
-  const MountTable table;
+Result<fs::path> MountDirectory::resolve_path(const MountTable& table, const fs::path& path,
+                                              bool creates_missing) {
   std::error_code error;
   PathWalk walk;
   if (fs::path target = resolve_links_outside_jobs(table, fs::absolute(path, error), walk);
@@ -312,6 +319,8 @@ Duration MountDirectory::read_modification_time() const {
   statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MTIME, &status);
   return std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec);
 }
+
+std::string MountDirectory::get_descriptor_link() const { return get_descriptor_path(descriptor_); }
 
 std::string MountDirectory::get_mount_target() const {
   return geteuid() == 0 ? get_descriptor_path(descriptor_) : canonical_path_.string();

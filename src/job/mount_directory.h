@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "base/time.h"
 #include "job/job_user.h"
+#include "os/mount_table.h"
 #include "ramvol/error.h"
 
 namespace ramvol {
@@ -30,13 +31,15 @@ struct SymbolicLink {
 // Returns the links that MountDirectory::open() follows in `path`. Fails if `path` or one of them
 // leaves a directory through ".." that a job could replace by a link, since that would redirect the
 // path unnoticed.
-Result<std::vector<SymbolicLink>> list_followed_links(const std::filesystem::path& path);
+Result<std::vector<SymbolicLink>> list_followed_links(const MountTable& table,
+                                                      const std::filesystem::path& path);
 
 class MountDirectory {
  public:
   // Returns the canonical path that open() would give, without a change or a request to a mount on
   // `path` itself. Inside the mount of another job it takes every component for a directory.
-  static Result<std::filesystem::path> resolve_path(const std::filesystem::path& path,
+  static Result<std::filesystem::path> resolve_path(const MountTable& table,
+                                                    const std::filesystem::path& path,
                                                     bool creates_missing);
 
   // Removes a mount on `path` whose process has died. With `creates_missing`, creates the directory
@@ -51,6 +54,8 @@ class MountDirectory {
   [[nodiscard]] bool has_moved() const;
   // Returns the time since the epoch. Sends no request either.
   [[nodiscard]] Duration read_modification_time() const;
+  // Returns a link in /proc that leads to the directory beneath any later mount.
+  [[nodiscard]] std::string get_descriptor_link() const;
   // Returns the path to mount on and to unmount. For root it names this directory as long as this
   // object exists, whatever replaces a component of its path.
   [[nodiscard]] std::string get_mount_target() const;

@@ -4,16 +4,18 @@
 
 namespace ramvol {
 
-Result<void> MountRequest::resolve_directory(const std::filesystem::path& path) {
+Result<void> MountRequest::resolve_directory(const MountTable& table,
+                                             const std::filesystem::path& path) {
   const Result<std::filesystem::path> canonical_path =
-      MountDirectory::resolve_path(path, /*creates_missing=*/is_job || is_private());
+      MountDirectory::resolve_path(table, path, /*creates_missing=*/is_job || is_private());
   RAMVOL_RETURN_IF_ERROR(canonical_path);
   options.directory = *canonical_path;
   if (!is_job) {
     return {};
   }
-  return list_followed_links(path).map(
-      [this](std::vector<SymbolicLink> followed_links) { links = std::move(followed_links); });
+  return list_followed_links(table, path).map([this](std::vector<SymbolicLink> followed_links) {
+    links = std::move(followed_links);
+  });
 }
 
 // Only options.directory has been locked and checked.

@@ -15,7 +15,7 @@ namespace ramvol {
 
 struct MountRequest {
   // Sets options.directory to the canonical form of `path`.
-  Result<void> resolve_directory(const std::filesystem::path& path);
+  Result<void> resolve_directory(const MountTable& table, const std::filesystem::path& path);
   // Sets `directory` and options.mount_target. See MountDirectory::open().
   Result<void> open_directory();
   // Nobody else uses the volume before its publication.

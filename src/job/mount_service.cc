@@ -36,7 +36,7 @@ class MountService {
  public:
   Result<void> serve_until_stopped(const std::string& config_path, MountRequest request,
                                    const std::function<Result<void>()>& report_ready) {
-    RAMVOL_RETURN_IF_ERROR(request.resolve_directory(request.options.directory));
+    RAMVOL_RETURN_IF_ERROR(request.resolve_directory(MountTable(), request.options.directory));
     RAMVOL_RETURN_IF_ERROR(check_working_directory(request));
     request.options.may_be_unmounted = true;
     auto volumes = MountedVolumes::create(config_path, [this](const signalfd_siginfo& signal) {

@@ -16,7 +16,6 @@
 #include "fuse/thread_state.h"
 #include "job/job_identity.h"
 #include "net/boot_clock.h"
-#include "os/mount_status.h"
 
 namespace ramvol {
 namespace {
@@ -38,6 +37,7 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
                                                Directories directories,
                                                std::vector<SymbolicLink> links) {
   mounts_ = std::move(mounts);
+  locations_ = std::vector<MountLocation>(mounts_.begin(), mounts_.end());
   directories_ = std::move(directories);
   links_ = std::move(links);
   for (const MountEntry& mount : mounts_) {  // To read a covered link would send a request.
@@ -72,6 +72,9 @@ void MountTableWatcher::watch_renames() {
                   [&](const auto& path) { return is_within_directory(path, mount.directory); });
   }
   rename_watcher_.watch_paths(paths);
+  for (const auto& directory : directories_) {
+    rename_watcher_.watch_mount_point(*directory);
+  }
 }
 
 void MountTableWatcher::check_path_walk(pid_t thread_id) {
@@ -101,8 +104,10 @@ void MountTableWatcher::check_path_walk(pid_t thread_id) {
 Result<void> MountTableWatcher::stop_watching() {
   stop_sender_.reset();
   thread_.join();
-  const MountTable table;
-  check_mount_table(table);
+  if (may_have_changed()) {
+    check_mount_table(MountTable());
+  }
+  check_links();
   RAMVOL_RETURN_IF_ERROR(path_walk_result_);
   RAMVOL_RETURN_IF_ERROR(table_result_);
   if (const auto path = rename_watcher_.find_renamed_path()) {
@@ -121,10 +126,14 @@ Result<void> MountTableWatcher::stop_watching() {
     return make_error(ErrorCode::kSystem,
                       "another file system was mounted on {} when the command exited, so writes "
                       "there did not reach the volume of directory={}",
-                      table.find_inner_mount(mount->mount_id, mounts_)->directory.string(),
-                      mount->directory.string());
+                      inner_directory_.string(), mount->directory.string());
   }
   return {};
+}
+
+bool MountTableWatcher::may_have_changed() const {
+  return has_inner_mount() ||
+         !std::ranges::all_of(locations_, &MountLocation::is_certainly_unchanged);
 }
 
 void MountTableWatcher::check_mount_table(const MountTable& table) {
@@ -132,15 +141,16 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
   const bool had_other_file_system = std::exchange(has_other_file_system_, false);
   for (const MountEntry& mount : mounts_) {
     if (table.is_hidden(mount)) {
+      hidden_mount_observer_();
       table_result_ =
           make_error(ErrorCode::kSystem,
                      "directory={} was covered by another mount, moved or unmounted while the "
                      "command ran, so later writes did not reach the volume",
                      mount.directory.string());
-    } else if (const MountEntry* inner_mount =
+    } else if (const std::optional<MountEntry> inner_mount =
                    mount.is_staged
                        ? table.find_inner_mount(mount.mount_id, mounts_, /*includes_volumes=*/false)
-                       : nullptr) {
+                       : std::nullopt) {
       // A tmpfs has no request that would name the process which unmounts it.
       table_result_ =
           make_error(ErrorCode::kSystem,
@@ -148,10 +158,11 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
                      "did not reach directory={}; mount it under `unshare --mount`, or give the "
                      "output the option no-staging",
                      inner_mount->directory.string(), mount.directory.string());
-    } else if (table.find_inner_mount(mount.mount_id, mounts_) != nullptr) {
+    } else if (const auto entry = table.find_inner_mount(mount.mount_id, mounts_)) {
       outer_mount = &mount;
+      inner_directory_ = entry->directory;
       has_other_file_system_ |=
-          table.find_inner_mount(mount.mount_id, mounts_, /*includes_volumes=*/false) != nullptr;
+          table.find_inner_mount(mount.mount_id, mounts_, /*includes_volumes=*/false).has_value();
     }
   }
   // An unmount through a descriptor or from an outer PID namespace shows no thread.
@@ -168,6 +179,9 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
   if (outer_mount_.exchange(outer_mount) != outer_mount) {
     inner_mount_observer_();
   }
+}
+
+void MountTableWatcher::check_links() {
   if (const auto link = std::ranges::find_if(links_, &SymbolicLink::is_replaced);
       link != links_.end()) {
     table_result_ = make_error(
@@ -178,34 +192,34 @@ void MountTableWatcher::check_mount_table(const MountTable& table) {
 }
 
 // The kernel keeps no record of a mount that has left, so nothing may delay a read of the table.
-// A rename does not wake poll(), and rename_watcher_ only samples some paths.
+// A link in /proc changes without an event.
 void MountTableWatcher::watch_mount_table() {
-  constexpr int kRenameCheckIntervalMs = 100;
+  constexpr Duration kRenameCheckInterval = 100ms;
   raise_thread_priority();
   std::array<pollfd, 3> descriptors{{{stop_receiver_.get(), POLLIN},
-                                     {mount_table_.get(), POLLPRI},
+                                     {mount_table_.get(), POLLPRI, /*revents=*/POLLPRI},
                                      {rename_watcher_.get_descriptor(), POLLIN}}};
-  const std::vector<MountLocation> locations(mounts_.begin(), mounts_.end());
-  const auto may_have_changed = [&] {
-    return has_inner_mount() ||
-           !std::ranges::all_of(locations, &MountLocation::is_certainly_unchanged);
-  };
-  check_mount_table(MountTable());
-  for (Time sample_time; descriptors[0].revents == 0;) {
-    poll(descriptors.data(), descriptors.size(), table_result_ ? kRenameCheckIntervalMs : -1);
-    if (descriptors[2].revents != 0) {
+  const bool needs_samples = !rename_watcher_.has_all_events() || !links_.empty();
+  for (Time sample_time = read_boot_clock(); descriptors[0].revents == 0;) {
+    const bool has_path_event = descriptors[2].revents != 0;
+    const bool is_sample_due = needs_samples && read_boot_clock() >= sample_time;
+    if (has_path_event) {
       rename_watcher_.read_events();
     }
     if ((descriptors[1].revents != 0 && may_have_changed()) ||
-        std::ranges::any_of(directories_, &MountDirectory::has_moved) ||
-        std::ranges::any_of(links_, &SymbolicLink::is_replaced)) {
+        ((has_path_event || is_sample_due) &&
+         std::ranges::any_of(directories_, &MountDirectory::has_moved))) {
       check_mount_table(MountTable());
     }
+    check_links();
     rename_watcher_.confirm_links();
-    if (const Time now = read_boot_clock(); now >= sample_time) {
+    if (is_sample_due) {
       rename_watcher_.sample_times();
-      sample_time = now + std::chrono::milliseconds(kRenameCheckIntervalMs);
+      sample_time = read_boot_clock() + kRenameCheckInterval;
     }
+    const timespec timeout = to_timespec(get_time_until(sample_time));
+    ppoll(descriptors.data(), descriptors.size(),
+          needs_samples && table_result_ ? &timeout : nullptr, nullptr);
   }
 }
 

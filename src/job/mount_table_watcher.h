@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "job/mount_directory.h"
 #include "job/rename_watcher.h"
+#include "os/mount_status.h"
 #include "os/mount_table.h"
 #include "ramvol/error.h"
 
@@ -36,21 +37,30 @@ class MountTableWatcher {
     inner_mount_observer_ = std::move(observer);
   }
 
+  // The same. `observer` runs on another thread after each change that leaves a mount hidden.
+  void set_hidden_mount_observer(std::function<void()> observer) {
+    hidden_mount_observer_ = std::move(observer);
+  }
+
   // Returns kSystem if a mount is hidden or was seen hidden, or if a writable mount inside it
   // remains or was removed by a process that does not descend from this one.
   Result<void> stop_watching();
 
  private:
+  [[nodiscard]] bool may_have_changed() const;
   void check_mount_table(const MountTable& table);
+  void check_links();
   void watch_mount_table();
   void watch_renames();
 
   std::vector<MountEntry> mounts_;
+  std::vector<MountLocation> locations_;  // Of mounts_.
   Directories directories_;
   std::vector<SymbolicLink> links_;
   RenameWatcher rename_watcher_;                          // Belongs to thread_ while that runs.
   std::atomic<const MountEntry*> outer_mount_ = nullptr;  // One that has a writable inner mount.
   Result<void> table_result_;                             // Belongs to thread_ while that runs.
+  std::filesystem::path inner_directory_;  // Of that inner mount. Belongs to thread_.
   Result<void> path_walk_result_;
   bool has_other_file_system_ = false;  // An inner mount is no volume. Belongs to thread_.
   // What check_path_walk() has seen since that mount appeared.
@@ -59,6 +69,7 @@ class MountTableWatcher {
   pid_t last_walker_id_ = -1;
   bool is_last_walker_in_job_ = false;
   std::function<void()> inner_mount_observer_ = [] {};
+  std::function<void()> hidden_mount_observer_ = [] {};
   FileDescriptor mount_table_;
   FileDescriptor stop_receiver_;
   std::jthread thread_;

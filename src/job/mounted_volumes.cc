@@ -32,6 +32,10 @@ Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const std::string
   auto volumes = std::make_unique<MountedVolumes>();
   volumes->stack_ = std::move(*stack);
   volumes->affinity_.emplace(volumes->get_loop());
+  Result<std::unique_ptr<MountTableEvents>> table_events =
+      MountTableEvents::create(volumes->get_loop());
+  RAMVOL_RETURN_IF_ERROR(table_events);
+  volumes->table_events_ = std::move(*table_events);
   Result<std::unique_ptr<RenewalThread>> renewal_thread =
       RenewalThread::start(*config, volumes->get_loop());
   RAMVOL_RETURN_IF_ERROR(renewal_thread);
@@ -257,6 +261,7 @@ Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_a
   MountRequest& request = volume.request;
   RAMVOL_RETURN_IF_ERROR(directory_guard_.check_directory(request.options.directory));
   RAMVOL_RETURN_IF_ERROR(request.open_directory());
+  request.options.table_events = table_events_.get();
   request.options.is_private = request.is_private() && volume.route.parameters.is_private();
   if (volume.cache) {
     request.options.change_log = volume.cache->create_change_log();
@@ -512,8 +517,15 @@ Result<void> MountedVolumes::watch_mounts() {
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
   mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });
-  return mount_table_watcher_.start_watching(std::move(mounts), std::move(directories),
-                                             std::move(links));
+  mount_table_watcher_.set_hidden_mount_observer([this] { table_events_->report_change(); });
+  return mount_table_watcher_
+      .start_watching(std::move(mounts), std::move(directories), std::move(links))
+      .map([this] { table_events_->suspend_watching(); });
+}
+
+Result<void> MountedVolumes::check_visibility() {
+  const Result<void> result = mount_table_watcher_.stop_watching();
+  return combine_results(result, table_events_->resume_watching());
 }
 
 Result<void> MountedVolumes::check_covered_directories() const {

@@ -63,7 +63,7 @@ class MountedVolumes {
   Result<void> watch_mounts();
   // Fails if another file system has covered a mount, or is mounted inside one, and so may have
   // received the writes to its paths.
-  Result<void> check_visibility() { return mount_table_watcher_.stop_watching(); }
+  Result<void> check_visibility();
   // Fails if an entry was added to or removed from a directory beneath a mount, as a process does
   // that had entered it before.
   [[nodiscard]] Result<void> check_covered_directories() const;
@@ -135,6 +135,7 @@ class MountedVolumes {
   std::unique_ptr<RenewalThread> renewal_thread_;
   std::optional<CallerAffinity> affinity_;
   DirectoryGuard directory_guard_;
+  std::unique_ptr<MountTableEvents> table_events_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
   JobCacheKeys job_caches_;

@@ -87,7 +87,7 @@ Result<MountEntry> NestedMount::bind_mount(EventLoop& loop, const MountEntry& mo
         "be missing in a writable one, and its path must have no symbolic link",
         directory.string(), std::strerror(error));
   }
-  for (const MountEntry& entry : MountTable().list_volumes()) {
+  for (const MountEntry& entry : MountTable().list_volumes(directory)) {
     if (entry.device == mount.device && entry.directory == directory) {
       return entry;
     }

@@ -1,14 +1,18 @@
 #include "job/rename_watcher.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <utility>
+
+#include "os/mount_users.h"
 
 namespace ramvol {
 namespace {
@@ -28,6 +32,19 @@ struct statx read_cached_times(const FileDescriptor& file) {
 
 bool is_same_timestamp(const statx_timestamp& first, const statx_timestamp& second) {
   return first.tv_sec == second.tv_sec && first.tv_nsec == second.tv_nsec;
+}
+
+bool is_mount_root(const struct statx& status) {
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+// On other types, such as NFS and FUSE, another machine can rename a directory without an event.
+bool is_on_local_file_system(const std::filesystem::path& path) {
+  constexpr std::array<std::uint32_t, 5> kLocalTypes = {
+      BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
+  struct statfs status{};
+  return statfs(path.c_str(), &status) == 0 &&
+         std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
 }
 
 // A user has 128 instances by default, in all namespaces together, and no interface counts them.
@@ -51,12 +68,13 @@ void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths)
     const struct statx status = read_cached_path_status(path);
     const bool is_link = S_ISLNK(status.stx_mode);
     // A rename of the source of a bind mount does not change the path of that mount.
-    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    if (is_mount_root(status)) {
+      add_watch(path.parent_path(), IN_MOVED_FROM | IN_DONT_FOLLOW);
       continue;
     }
-    const int watch_id = inotify_add_watch(
-        inotify_.get(), (is_link ? path.parent_path() : path).c_str(),
-        (is_link ? IN_MOVE | IN_CREATE | IN_DELETE : IN_MOVE_SELF) | IN_DONT_FOLLOW | IN_MASK_ADD);
+    const int watch_id =
+        add_watch(is_link ? path.parent_path() : path,
+                  (is_link ? IN_MOVE | IN_CREATE | IN_DELETE : IN_MOVE_SELF) | IN_DONT_FOLLOW);
     if (watch_id >= 0) {
       paths_by_watch_id_.emplace(watch_id, WatchedPath{path, status.stx_ino, is_link});
       continue;
@@ -68,6 +86,22 @@ void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths)
     sampled.status = read_cached_times(sampled.file);
     sampled.parent_status = read_cached_times(sampled.parent);
   }
+}
+
+void RenameWatcher::watch_mount_point(const MountDirectory& directory) {
+  const std::string link = directory.get_descriptor_link();
+  if (const std::optional<struct statx> status = read_cached_status(AT_FDCWD, link.c_str());
+      status && !is_mount_root(*status)) {
+    add_watch(link, IN_MOVE_SELF);
+  } else {
+    add_watch(directory.get_canonical_path().parent_path(), IN_MOVED_FROM | IN_DONT_FOLLOW);
+  }
+}
+
+int RenameWatcher::add_watch(const std::filesystem::path& path, std::uint32_t mask) {
+  const int watch_id = inotify_add_watch(inotify_.get(), path.c_str(), mask | IN_MASK_ADD);
+  has_all_events_ = has_all_events_ && watch_id >= 0 && is_on_local_file_system(path);
+  return watch_id;
 }
 
 // A rename changes the ctime of its inode, none of its other attributes, and the parent's mtime.

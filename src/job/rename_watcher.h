@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "job/mount_directory.h"
 
 namespace ramvol {
 
@@ -20,6 +21,12 @@ class RenameWatcher {
   // Each of `paths` is a directory or a symbolic link. It only samples the times of those that
   // inotify refuses, as without read permission, and of all if the user has few instances left.
   void watch_paths(const std::vector<std::filesystem::path>& paths);
+
+  // Makes a rename of `directory`, which a mount covers, an event. Only a process of another mount
+  // namespace can rename it. Call this after watch_paths().
+  void watch_mount_point(const MountDirectory& directory);
+  // Returns whether each rename of these paths makes get_descriptor() readable.
+  [[nodiscard]] bool has_all_events() const { return has_all_events_; }
 
   // While it is readable, call read_events(), so that the kernel's queue does not overflow.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
@@ -49,11 +56,14 @@ class RenameWatcher {
     struct statx parent_status{};
   };
 
+  // Returns the id of the watch, or -1.
+  int add_watch(const std::filesystem::path& path, std::uint32_t mask);
   void handle_event(const inotify_event& event);
 
   FileDescriptor inotify_;
   std::multimap<int, WatchedPath> paths_by_watch_id_;
   std::vector<SampledPath> sampled_paths_;
+  bool has_all_events_ = true;
 };
 
 }  // namespace ramvol

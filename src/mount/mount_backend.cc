@@ -37,6 +37,7 @@ Result<void> MountBackend::mount_directory(const fuse_lowlevel_ops& operations,
   session_options.mount_target = options.mount_target;
   session_options.volume_name = file_system->get_channel().get_info().volume_name;
   session_options.source_suffix = options.source_suffix;
+  session_options.table_events = options.table_events;
   session_options.request_observer = options.request_observer;
   session_options.is_read_only = !file_system->is_writer();
   Result<std::unique_ptr<FuseSession>> mounted =

@@ -20,6 +20,7 @@ struct MountOptions {
   std::string directory;
   std::string mount_target;   // Names `directory` for the system calls that mount and unmount.
   std::string source_suffix;  // Follows the volume's name in the mount table.
+  MountTableEvents* table_events = nullptr;  // Must outlive the mount.
   // The user for whom the volume is mounted. See FileSystemOptions, and get_shown_uid().
   uid_t root_uid = geteuid();
   gid_t root_gid = getegid();

@@ -104,13 +104,20 @@ std::uint64_t find_mount_of_path(const std::filesystem::path& directory) {
 
 }  // namespace
 
+MountedDevice::MountedDevice(dev_t device)
+    : device_(device), unique_id_(find_unique_id([device](const KernelMountStatus& status) {
+        return makedev(status.device_major, status.device_minor) == device;
+      })) {}
+
 bool MountedDevice::is_in_mount_table() {
-  if (!read_mount_status(unique_id_, kStatmountBasicFields)) {
-    unique_id_ = find_unique_id([this](const KernelMountStatus& status) {
-      return makedev(status.device_major, status.device_minor) == device_;
-    });
+  if (read_mount_status(unique_id_, kStatmountBasicFields)) {
+    return true;
   }
-  return unique_id_ != 0 || find_mount_table_line("/proc/self", device_);
+  const bool is_mounted = find_mount_table_line("/proc/self", device_).has_value();
+  if (is_mounted) {
+    *this = MountedDevice(device_);
+  }
+  return is_mounted;
 }
 
 MountLocation::MountLocation(const MountEntry& mount)
@@ -127,7 +134,7 @@ bool MountLocation::is_certainly_unchanged() const {
   if (unique_id_ == 0 || may_have_inner_mount(unique_id_)) {
     return false;
   }
-  const std::uint64_t outer_id = find_mount_of_path(directory_.parent_path());
+  const std::uint64_t outer_id = find_mount_of_path(parent_directory_);
   std::uint64_t unique_id = unique_id_;
   for (int count = 0; count < kMaxStackedMountCount; ++count) {
     const auto status = read_mount_status(unique_id, kStatmountBasicFields | kStatmountMountPoint);

@@ -17,13 +17,14 @@ namespace ramvol {
 // A file system that has been mounted in this process's namespace.
 class MountedDevice {
  public:
-  explicit MountedDevice(dev_t device = 0) : device_(device) {}
+  MountedDevice() = default;
+  explicit MountedDevice(dev_t device);
 
   // Returns whether the mount table has any entry for the device.
   [[nodiscard]] bool is_in_mount_table();
 
  private:
-  dev_t device_;
+  dev_t device_ = 0;
   std::uint64_t unique_id_ = 0;  // Of one of its mounts, or 0.
 };
 
@@ -38,6 +39,7 @@ class MountLocation {
 
  private:
   std::filesystem::path directory_;
+  std::filesystem::path parent_directory_ = directory_.parent_path();
   std::uint64_t unique_id_;  // 0 if it is unknown.
 };
 

@@ -13,6 +13,8 @@
 #include <sstream>
 #include <string>
 
+#include "os/mount_table.h"
+
 namespace ramvol {
 namespace {
 
@@ -82,7 +84,7 @@ std::string format_device(dev_t device) {
 
 std::optional<std::string> find_mount_table_line(const std::filesystem::path& process_directory,
                                                  dev_t device) {
-  return find_line(process_directory / "mountinfo", 2, format_device(device));
+  return MountTable(process_directory).find_line(format_device(device));
 }
 
 // The mode of a link in fd or map_files shows how its file was opened, whatever the protection of

@@ -1,7 +1,6 @@
 #include "job/staging/staged_directory.h"
 
 #include <fcntl.h>
-#include <poll.h>
 
 #include "base/error.h"
 #include "base/thread.h"
@@ -62,7 +61,6 @@ StagedDirectory::StagedDirectory(JobDirectoryContext context, std::unique_ptr<St
                                  ChangeMonitor monitor, RefusalCounter refusals)
     : context_(std::move(context)),
       mount_(std::move(mount)),
-      mount_table_(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)),
       monitor_(std::move(monitor)),
       idle_refusals_(std::move(refusals)) {
   if (context_.is_step_output) {
@@ -74,7 +72,7 @@ StagedDirectory::~StagedDirectory() { end_directory(); }
 
 Result<void> StagedDirectory::prepare() {
   root_directory_.reset(openat(mount_->get_root(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!mount_table_.is_valid() || !root_directory_.is_valid()) {
+  if (!root_directory_.is_valid()) {
     return make_system_error("open the tmpfs of directory=" + context_.mount.options.directory);
   }
   source_ = std::make_unique<StagedSource>(root_directory_.get());
@@ -82,6 +80,8 @@ Result<void> StagedDirectory::prepare() {
                     ImportOptions{ImportQuota::kGuaranteedByCaller, [this] { loop_.wake(); }});
   poll_time_ = read_boot_clock();
   loop_.add_poller(*this);
+  RAMVOL_RETURN_IF_ERROR(context_.mount.options.table_events->add_observer(
+      this, [this] { is_unmounted_ = is_detached(); }));
   return importer_->start_import(*source_);
 }
 
@@ -93,9 +93,6 @@ Time StagedDirectory::poll() {
     watch_first_change();
     update_limits();
     check_volume();
-    if (pollfd table{mount_table_.get(), POLLPRI}; ::poll(&table, 1, 0) > 0) {
-      is_unmounted_ = is_detached();
-    }
   }
   return poll_time_ + kStagingPollInterval;
 }
@@ -114,6 +111,7 @@ void StagedDirectory::watch_first_change() {
 
 void StagedDirectory::stop_polling() {
   loop_.remove_poller(*this);
+  context_.mount.options.table_events->remove_observer(this);
   if (std::exchange(is_monitor_watched_, false)) {
     loop_.unwatch_descriptor(monitor_.get_descriptor());
   }

@@ -65,7 +65,6 @@ class StagedDirectory : public JobDirectory, private Poller {
   bool is_job_ = !context_.mount.options.may_be_unmounted;  // Otherwise of `ramvol mount`.
   std::uint64_t volume_size_bytes_ = context_.mount.volume->get_info().size_bytes;
   std::unique_ptr<StagingMount> mount_;
-  FileDescriptor mount_table_;  // Reports POLLPRI once after each change.
   mutable MountedDevice mounted_device_{mount_->get_device()};
   FileDescriptor root_directory_;
   std::unique_ptr<StagedSource> source_;

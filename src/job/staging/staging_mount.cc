@@ -135,8 +135,8 @@ void StagingMount::unmount_directory() {
   const auto is_tmpfs = [this](const MountEntry& mount) {
     return mount.device == format_device(device_) && mount.directory == directory_;
   };
-  for (int count = 0;
-       count < kMaxCheckCount && std::ranges::any_of(MountTable().list_volumes(), is_tmpfs);
+  for (int count = 0; count < kMaxCheckCount &&
+                      std::ranges::any_of(MountTable().list_volumes(directory_), is_tmpfs);
        ++count) {
     std::this_thread::sleep_for(200us);
   }

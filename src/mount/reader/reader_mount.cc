@@ -81,8 +81,9 @@ Result<void> ReaderMount::start_serving() {
   RAMVOL_RETURN_IF_ERROR(mount_directory(operations, {.kill_handler = [this](pid_t thread_id) {
                                            killable_requests.fail_request(thread_id);
                                          }}));
-  Result<std::unique_ptr<MountAccess>> access = MountAccess::create(
-      loop, session->get_descriptor(), session->get_block_mount(), options.directory);
+  Result<std::unique_ptr<MountAccess>> access =
+      MountAccess::create(loop, *options.table_events, session->get_descriptor(),
+                          session->get_block_mount(), options.directory);
   RAMVOL_RETURN_IF_ERROR(access);
   probes = std::make_unique<ProbePool>(loop, affinity, std::move(*access));
   RAMVOL_RETURN_IF_ERROR(watch_requests());

@@ -56,8 +56,9 @@ Result<void> WriterMount::start() {
       block_mount->set_detach_observer([this] { unmount_guard_.reset(); });
     }
   }
-  Result<std::unique_ptr<MountAccess>> access = MountAccess::create(
-      loop, session->get_descriptor(), session->get_block_mount(), options.directory);
+  Result<std::unique_ptr<MountAccess>> access =
+      MountAccess::create(loop, *options.table_events, session->get_descriptor(),
+                          session->get_block_mount(), options.directory);
   RAMVOL_RETURN_IF_ERROR(access);
   probes = std::make_unique<ProbePool>(loop, affinity, std::move(*access));
   RAMVOL_RETURN_IF_ERROR(watch_requests());
