@@ -195,6 +195,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [One broken path deleted a sealed volume under its reader](bugs/broken-path-ends-reader-renewals.md)
 - [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
+- [In a burst, most jobs started without their cache](bugs/burst-started-without-caches.md)
 - [An import gave another tree than GNU tar](bugs/import-differed-from-gnu-tar.md)
 - [An import gave a file's group the permissions of its ACL mask](bugs/import-widened-acl.md)
 - [`tar` accepted the stream of a killed export](bugs/killed-export-was-valid.md)

@@ -163,9 +163,10 @@ Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
   });
 }
 
-void ClientStack::report_seal(const std::string& volume_name) {
-  std::ignore = wait_for_result<control::VolumeSummary>(
-      [&](const auto& callback) { root_client_->get_volume_info(volume_name, callback); });
+void ClientStack::report_seal(const std::string& volume_name, Callback<void> callback) {
+  root_client_->get_volume_info(volume_name, [callback = std::move(callback)](const auto& summary) {
+    callback(summary.map([](const auto& /*summary*/) {}));
+  });
 }
 
 void ClientStack::add_connection_warning(Error& error) {

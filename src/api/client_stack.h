@@ -70,9 +70,12 @@ class ClientStack {
   Result<std::shared_ptr<VolumeIo>> wait_for_attachment(AttachRequest request,
                                                         const std::function<bool()>& is_cancelled);
 
-  // Runs the loop until the root has asked the replicas of a volume that was just sealed, or has
-  // failed to answer. A later creation then waits for the reservation that the volume gives back.
-  void report_seal(const std::string& volume_name);
+  // Returns kBusy if `request` is a writer's, for another process's temporary volume.
+  [[nodiscard]] Result<void> check_owner(const AttachRequest& request) const;
+
+  // Makes the root ask the replicas of a volume that was just sealed. A later creation then waits
+  // for the reservation that the volume gives back.
+  void report_seal(const std::string& volume_name, Callback<void> callback);
 
   // Appends the cause of a recent failed handshake to an error that it may explain.
   void add_connection_warning(Error& error);
@@ -83,7 +86,6 @@ class ClientStack {
   Result<void> load_credential();
   [[nodiscard]] std::optional<Key> reload_secret() const;
   Result<void> create_clients(DataClientOptions options);
-  [[nodiscard]] Result<void> check_owner(const AttachRequest& request) const;
 
   ClientConfig config_;
   Credential credential_;

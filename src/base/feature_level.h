@@ -50,6 +50,8 @@ inline constexpr std::uint32_t kFullVersionFeatureLevel = 4;
 inline constexpr std::uint32_t kInheritedPublisherFeatureLevel = 4;
 // A recovered root frees no earlier layer while the previous count of nodes is unproven.
 inline constexpr std::uint32_t kProvenNodeCountFeatureLevel = 4;
+// The root holds the publication of a cache until its job's output is published.
+inline constexpr std::uint32_t kPublicationConditionFeatureLevel = 4;
 inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

@@ -93,7 +93,7 @@ void add_private_options(CLI::App& command, MountCommandOptions& options) {
       .add_flag("--no-staging", argument.forbids_staging,
                 "Keep no copy of the output in local memory")
       ->needs(output);
-  add_cache_timeout_option(command, options.job.cache_timeout);
+  add_cache_timeout_option(command, options.job.cache_timeouts);
   VolumeOptions& creation = options.job.creation;
   options.private_options = {
       add_size_option(command, "--size", creation.size_bytes, "The size of the clone or output"),

@@ -18,10 +18,12 @@ void add_mount_options(CLI::App& command, MountRequest& request) {
                 "Also acknowledge all changes only at an fsync or with exit code 0");
 }
 
-void add_cache_timeout_option(CLI::App& command, Duration& timeout) {
-  add_duration_option(command, "--cache-timeout", timeout,
-                      "Use an empty local directory for a cache that has no clone after this long")
-      ->envname("RAMVOL_CACHE_TIMEOUT");
+void add_cache_timeout_option(CLI::App& command, CloneTimeouts& timeouts) {
+  add_duration_option(command, "--cache-timeout", timeouts.total_timeout,
+                      "Use an empty local directory for a cache that has no clone after this long. "
+                      "By default, also once the root group has been silent for 2s")
+      ->envname("RAMVOL_CACHE_TIMEOUT")
+      ->each([&timeouts](const std::string& /*text*/) { timeouts.silence_timeout.reset(); });
 }
 
 }  // namespace ramvol

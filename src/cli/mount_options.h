@@ -9,6 +9,6 @@ namespace ramvol {
 void add_mount_options(CLI::App& command, MountRequest& request);
 
 // Adds --cache-timeout, whose default is the variable RAMVOL_CACHE_TIMEOUT.
-void add_cache_timeout_option(CLI::App& command, Duration& timeout);
+void add_cache_timeout_option(CLI::App& command, CloneTimeouts& timeouts);
 
 }  // namespace ramvol

@@ -119,7 +119,7 @@ void add_run_command(CommandLine& command_line) {
   command.add_option("--near", options.job.creation.near_node,
                      "A node for one replica of a new volume");
   add_mount_options(command, options.job.defaults);
-  add_cache_timeout_option(command, options.job.cache_timeout);
+  add_cache_timeout_option(command, options.job.cache_timeouts);
   command.add_flag("--seal", options.job.seals_volumes,
                    "Seal the writable volumes if the command exits with 0");
   command

@@ -151,7 +151,9 @@ Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options
   const auto busy_timeout = index_volume(client->get_stack(), *route, options.busy_timeout);
   RAMVOL_RETURN_IF_ERROR(busy_timeout);
   RAMVOL_RETURN_IF_ERROR(client->call_data<void>(&DataClient::seal_volume, *route, *busy_timeout));
-  client->get_stack().report_seal(options.volume_name);
+  ClientStack& stack = client->get_stack();
+  std::ignore = stack.wait_for_result<void>(
+      [&](const auto& callback) { stack.report_seal(options.volume_name, callback); });
   print_result(context, {{"name", options.volume_name}, {"sealed", true}},
                "Sealed volume " + options.volume_name);
   return {};

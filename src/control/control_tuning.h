@@ -216,6 +216,9 @@ struct ControlTuning {
   static constexpr Duration kResponseMargin = 500ms;
   // It may take this much longer while its nodes are up, as on a full link.
   static constexpr Duration kMaxSlowCreationTime = 30s;
+  // For which the publication of a cache waits for that of its job's output. Its job can no longer
+  // cancel it meanwhile, and afterwards decides again.
+  static constexpr Duration kMaxPrecedingOutputWait = 1s;
   // Two elections and a report. Then a group whose voters are reachable is unavailable.
   static constexpr Duration kElectionGracePeriod = 4s;
   // Between the repetitions of a command to a group's leader, which may ignore it.

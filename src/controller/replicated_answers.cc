@@ -105,7 +105,11 @@ void Controller::respond_after_publication(const RequestOrigin& origin, const Qu
     const Result<void> fence = check_name_fence(state_, name).map_error([](const Error& error) {
       return Error{ErrorCode::kUnknownOutcome, "the publication is stored, but " + error.message};
     });
-    context_.respond_done(origin, fence ? check_replication(state_, output_id) : fence);
+    const Result<void> answer = fence ? check_replication(state_, output_id) : fence;
+    if (Volume* output = state_.find_volume(output_id); output != nullptr && answer) {
+      output->has_answered_publication = true;
+    }
+    context_.respond_done(origin, answer);
     return true;
   });
 }

@@ -6,16 +6,13 @@
 #include "base/error.h"
 #include "base/terminal_text.h"
 #include "control/limits.h"
-#include "job/named_output.h"
 
 namespace ramvol {
 
-void delete_refused_clone(ClientStack& stack, VolumeId clone_id, const Error& publication_error) {
-  if (publication_error.code != ErrorCode::kUnknownOutcome &&
-      publication_error.code != ErrorCode::kNoQuorum &&
-      publication_error.code != ErrorCode::kLost) {
-    delete_private_volume(stack, clone_id);
-  }
+bool is_publication_refused(const Error& publication_error) {
+  return publication_error.code != ErrorCode::kUnknownOutcome &&
+         publication_error.code != ErrorCode::kNoQuorum &&
+         publication_error.code != ErrorCode::kLost;
 }
 
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
@@ -106,17 +103,20 @@ Result<void> JobCache::mark_full_version(ClientStack& stack, const VolumeRoute& 
       [&](const auto& callback) { stack.get_root_client().mark_full_version(mark, callback); });
 }
 
-void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
-  if (has_skipped_intact_version_) {
-    warn_of_publication(
-        fmt::format("key={0} keeps its version: this job started without it, but it is not "
-                    "lost; if it stays unavailable, run `ramvol cache delete {0}`",
-                    result_->key));
-    return delete_private_volume(stack, clone_id);
-  }
-  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
-    stack.get_root_client().publish_cache(result_->key, clone_id, request_.key_ttl, callback);
-  });
+void JobCache::warn_of_skipped_version() {
+  warn_of_publication(
+      fmt::format("key={0} keeps its version: this job started without it, but it is not "
+                  "lost; if it stays unavailable, run `ramvol cache delete {0}`",
+                  result_->key));
+}
+
+void JobCache::publish_clone(RootClient& root_client, VolumeId clone_id,
+                             PublicationCondition condition, Callback<void> callback) const {
+  root_client.publish_cache_if(result_->key, clone_id, request_.key_ttl, std::move(condition),
+                               std::move(callback));
+}
+
+void JobCache::record_publication(const Result<void>& result) {
   result_->is_published = result.has_value();
   if (!result) {
     const ErrorCode code = result.error().code;
@@ -126,7 +126,6 @@ void JobCache::publish_clone(ClientStack& stack, VolumeId clone_id) {
                                                                          : "is not published";
     warn_of_publication(fmt::format("key={} {}: {}", result_->key, outcome,
                                     format_error(name_key_in_error(result.error()))));
-    delete_refused_clone(stack, clone_id, result.error());
   }
 }
 

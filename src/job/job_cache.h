@@ -12,16 +12,21 @@
 
 namespace ramvol {
 
-inline constexpr Duration kDefaultCacheTimeout = 2s;
+// For how long a job waits for its optional caches.
+struct CloneTimeouts {
+  // Since the root's last answer or queue notice. Empty if the user has set total_timeout.
+  std::optional<Duration> silence_timeout = 2s;
+  Duration total_timeout = 10s;
+};
 
 struct CacheRequest {
   std::vector<std::string> keys;  // In order of preference. Only the first is published.
   Duration key_ttl{};
   bool has_explicit_size = false;  // Otherwise a clone has the size of its version.
   bool may_write_key = true;       // False with `no-save`.
-  // Otherwise the job gets an empty local directory if it has no clone after `timeout`.
+  // Otherwise the job gets an empty local directory if it has no clone after `timeouts`.
   bool is_required = false;
-  Duration timeout = kDefaultCacheTimeout;
+  CloneTimeouts timeouts;
 };
 
 struct CacheResult {
@@ -31,9 +36,9 @@ struct CacheResult {
   std::string publication_warning;  // Empty unless a publication was due and has failed.
 };
 
-// Deletes the clone if the root has refused its publication. No eviction frees it, so it would fill
-// its tenant's quota until its ttl ends.
-void delete_refused_clone(ClientStack& stack, VolumeId clone_id, const Error& publication_error);
+// Returns whether the root has refused the publication of a clone, which should then be deleted. No
+// eviction frees it, so it would fill its tenant's quota until its ttl ends.
+bool is_publication_refused(const Error& publication_error);
 
 // Copies share the result.
 class JobCache {
@@ -62,9 +67,15 @@ class JobCache {
   // published, and marks any other.
   void report_full_version(ClientStack& stack, const VolumeRoute& clone);
 
-  // Points the first key at the sealed clone, unless the job has skipped a version of that key
-  // which was only unavailable. A failure is only a warning, and a refusal deletes the clone.
-  void publish_clone(ClientStack& stack, VolumeId clone_id);
+  // Returns false if the job has skipped a version of its first key that was only unavailable.
+  [[nodiscard]] bool may_replace_version() const { return !has_skipped_intact_version_; }
+  void warn_of_skipped_version();
+
+  // Points the first key at the sealed clone.
+  void publish_clone(RootClient& root_client, VolumeId clone_id, PublicationCondition condition,
+                     Callback<void> callback) const;
+  // Takes the final result of that. A failure is only a warning.
+  void record_publication(const Result<void>& result);
 
   // Prints why the clone is not published, and keeps that in the result.
   void warn_of_publication(const std::string& warning);

@@ -145,7 +145,7 @@ Result<MountRequest> make_cache_request(const MountArgument& argument, const Job
                                           .has_explicit_size = request->has_explicit_size,
                                           .may_write_key = !argument.skips_publication,
                                           .is_required = argument.is_required,
-                                          .timeout = options.cache_timeout});
+                                          .timeouts = options.cache_timeouts});
   if (cache.keys.size() > kMaxCacheKeyCount) {
     return make_error(ErrorCode::kInvalidArgument, "--cache has key_count={}, but the limit is {}",
                       cache.keys.size(), kMaxCacheKeyCount);

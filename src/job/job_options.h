@@ -28,7 +28,7 @@ struct JobOptions {
   std::vector<MountArgument> outputs;
   MountRequest defaults;
   VolumeOptions creation;
-  Duration cache_timeout = kDefaultCacheTimeout;
+  CloneTimeouts cache_timeouts;
   bool has_explicit_size = false;
   bool has_explicit_ttl = false;
   bool seals_volumes = false;

@@ -2,17 +2,11 @@
 
 #include <sys/resource.h>
 
-#include "api/temporary_volume.h"
 #include "base/error.h"
-#include "base/feature_level.h"
 #include "base/thread_priority.h"
-#include "base/units.h"
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
-#include "job/local_volume.h"
 #include "job/nested_mount.h"
-#include "net/socket.h"
-#include "root_client/root_client.h"
 
 namespace ramvol {
 
@@ -65,178 +59,12 @@ void MountedVolumes::handle_pending_signals() {
   }
 }
 
-void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) {
-  const MountRequest& request = volume.request;
-  if (!request.creation || stack_->has_volume_token()) {
-    stack_->find_route(request.volume_name, std::move(callback));
-    return;
-  }
-  const VolumeOptions& options = *request.creation;
-  const CreateVolumeOptions creation{
-      .name = request.volume_name,
-      .parameters = {.size_bytes = options.size_bytes, .ttl = options.ttl, .kind = options.kind},
-      .near_node = options.near_node,
-      .accepts_existing = true,
-      .near_addresses = net::list_interface_addresses(),
-      .job_caches = job_caches_};
-  if (volume.cache) {
-    volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
-  } else if (volume.output) {
-    volume.output->create_volume(stack_->get_root_client(), creation, std::move(callback));
-  } else {
-    stack_->get_root_client().create_volume(creation, std::move(callback));
-  }
-}
-
-template <typename T, typename Start>
-std::optional<Result<T>> MountedVolumes::wait_for_root(const Start& start,
-                                                       const std::function<bool()>& is_cancelled) {
-  if (is_cancelled()) {
-    return std::nullopt;
-  }
-  const auto result = std::make_shared<std::optional<Result<T>>>();
-  start([result](Result<T> value) { *result = std::move(value); });
-  serve_until([&] { return result->has_value() || is_cancelled(); });
-  if (*result && !**result) {
-    stack_->add_connection_warning((*result)->error());
-  }
-  return is_cancelled() ? std::nullopt : std::move(*result);
-}
-
 void MountedVolumes::serve_for(Duration duration, const std::function<bool()>& is_cancelled) {
   EventLoop& loop = stack_->get_loop();
   for (const Time end_time = loop.get_time() + duration;
        loop.get_time() < end_time && !is_cancelled();) {
     loop.run_once(end_time - loop.get_time());
   }
-}
-
-// Also without --wait, a process that has just been killed gets the time to exit.
-Result<void> MountedVolumes::wait_for_directories(const std::vector<MountRequest>& requests,
-                                                  const std::function<bool()>& is_cancelled) {
-  constexpr Duration kMinTimeout = 1s;
-  constexpr Duration kRetryDelay = 50ms;
-  std::vector<std::filesystem::path> directories;
-  directories.reserve(requests.size());
-  for (const MountRequest& request : requests) {
-    if (request.outer_directory.empty()) {
-      directories.emplace_back(request.options.directory);
-    }
-  }
-  std::ranges::sort(directories);
-  const Duration timeout = std::max(requests.front().busy_timeout, kMinTimeout);
-  for (const Time start_time = get_loop().get_time(); !is_cancelled();) {
-    Result<void> result = directory_guard_.reserve_directories(directories);
-    if (result || result.error().code != ErrorCode::kBusy ||
-        get_loop().get_time() - start_time >= timeout) {
-      return result;
-    }
-    serve_for(kRetryDelay, is_cancelled);
-  }
-  return {};
-}
-
-// A volume can be deleted or replaced between its lookup and the attachment, and is then created or
-// looked up again. The root frees its name a moment after its replicas refuse, so that is retried
-// also without --wait.
-Result<void> MountedVolumes::attach_volume(Volume& volume,
-                                           const std::function<bool()>& is_cancelled) {
-  constexpr int kMinCreationCount = 3;
-  const MountRequest& request = volume.request;
-  const Time start_time = get_loop().get_time();
-  const auto get_time_left = [&] {
-    return std::max(request.busy_timeout - (get_loop().get_time() - start_time), Duration::zero());
-  };
-  // Only its holder deletes a volume of --rm, so a cancellation lets its creation and attach end.
-  constexpr Duration kCancellationDelay = 2s;
-  const bool is_temporary =
-      request.creation && !volume.cache && request.release_action == ReleaseAction::kRetire;
-  std::optional<Time> cancellation_time;
-  const std::function<bool()> is_creation_cancelled = [&] {
-    if (!cancellation_time && is_cancelled()) {
-      cancellation_time = get_loop().get_time() + (is_temporary ? kCancellationDelay : 0s);
-    }
-    return cancellation_time && get_loop().get_time() >= *cancellation_time;
-  };
-  const bool may_abandon_attach = volume.cache && !request.cache->is_required;  // It has a ttl.
-  for (int attempt_count = 1;; ++attempt_count) {
-    const Time lookup_start_time = get_loop().get_time();
-    const Duration busy_timeout = get_time_left();
-    const auto route = wait_for_root<VolumeRoute>(
-        [&](const auto& callback) { find_route(volume, callback); }, is_creation_cancelled);
-    if (!route) {
-      return {};
-    }
-    const auto attachment = route->and_then([&](const VolumeRoute& found_route) {
-      AttachRequest attach_request =
-          make_attach_request(found_route, !request.is_read_only, busy_timeout,
-                              get_loop().get_time() - lookup_start_time);
-      attach_request.leases_reads = request.is_read_only && request.options.has_read_lease;
-      if (may_abandon_attach) {
-        return wait_for_root<std::shared_ptr<VolumeIo>>(
-                   [&](const auto& callback) {
-                     stack_->get_data_client().attach(attach_request, callback);
-                   },
-                   is_cancelled)
-            .value_or(nullptr);
-      }
-      return stack_->wait_for_attachment(
-          attach_request, found_route.is_created ? is_creation_cancelled : is_cancelled);
-    });
-    if (attachment) {
-      volume.route = **route;
-      volume.attachment = *attachment;
-    }
-    if (attachment || is_cancelled()) {
-      return {};
-    }
-    const bool is_missing = attachment.error().code == ErrorCode::kNotFound;
-    // The ttl of a new output can end before an overloaded root's answer arrives. But with
-    // `replace`, a second volume could replace a later one than the first.
-    const bool can_create = *route && is_missing && request.creation &&
-                            !(request.output && request.output->replaces_existing);
-    const bool may_be_published = is_missing && request.is_read_only && !stack_->has_volume_token();
-    const bool should_retry =
-        get_time_left() > 0s
-            ? can_create || may_be_published ||
-                  (attachment.error().code == ErrorCode::kBusy && !request.output)
-            : (can_create || (*route && may_be_published)) && attempt_count < kMinCreationCount;
-    if (!should_retry) {
-      return tl::unexpected(attachment.error());
-    }
-    serve_for(kVolumeLookupInterval, is_cancelled);
-  }
-}
-
-Result<void> MountedVolumes::check_request(const MountRequest& request,
-                                           const std::function<bool()>& is_cancelled) {
-  if (request.is_private() && stack_->has_volume_token()) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "{} needs the token of a tenant or the cluster secret, but the "
-                      "configuration has the token of one volume",
-                      request.cache ? "--cache" : "--output");
-  }
-  if (request.is_private() || request.release_action == ReleaseAction::kKeep) {
-    return {};
-  }
-  const auto check_level = [&](const auto& callback) {
-    stack_->get_root_client().check_feature_level(
-        kHolderActionFeatureLevel,
-        request.release_action == ReleaseAction::kSeal ? "--seal" : "--rm", callback);
-  };
-  return wait_for_root<void>(check_level, is_cancelled).value_or(Result<void>());
-}
-
-Result<void> MountedVolumes::add_volume(Volume volume, const std::function<bool()>& is_cancelled) {
-  if (Result<void> check = check_request(volume.request, is_cancelled); !check || is_cancelled()) {
-    return check;
-  }
-  Result<void> result = volume.describe_result(attach_volume(volume, is_cancelled));
-  if (volume.attachment != nullptr) {
-    renewal_thread_->add_attachment(*volume.attachment);
-    volumes_.push_back(std::move(volume));
-  }
-  return result;
 }
 
 Result<void> MountedVolumes::mount_directory(Volume& volume, bool& is_volume_at_fault) {
@@ -265,6 +93,8 @@ Result<void> MountedVolumes::prepare_directory(Volume& volume, bool& is_volume_a
   request.options.is_private = request.is_private() && volume.route.parameters.is_private();
   if (volume.cache) {
     request.options.change_log = volume.cache->create_change_log();
+  }
+  if (volume.cache && !volume.is_local) {
     request.options.check_load_stall =
         std::bind_front(&MountedVolumes::check_cache_stall, this, *request.cache);
   }
@@ -315,132 +145,6 @@ Result<void> MountedVolumes::mount_attached_volumes() {
     RAMVOL_RETURN_IF_ERROR(mount_directory(*volume, is_volume_at_fault));
   }
   return {};
-}
-
-// Neither the root's answer nor the attach is awaited beyond the timeout. A clone that the root
-// creates later ends by its ttl.
-Result<void> MountedVolumes::add_clone(const MountRequest& request, const JobCache& cache,
-                                       const std::function<bool()>& is_cancelled) {
-  if (request.cache->is_required) {
-    return add_volume({.request = request, .cache = cache}, is_cancelled);
-  }
-  const Duration timeout = request.cache->timeout;
-  const std::size_t volume_count = volumes_.size();
-  TimerQueue timers(get_loop());
-  bool is_overdue = has_cache_timed_out_;
-  timers.schedule(timeout, [&is_overdue] { is_overdue = true; });
-  Result<void> result = add_volume({.request = request, .cache = cache},
-                                   [&] { return is_overdue || is_cancelled(); });
-  if (result && volumes_.size() == volume_count && !is_cancelled()) {
-    has_cache_timed_out_ = true;
-    return make_error(ErrorCode::kNoQuorum, "the cluster has provided no clone within {}",
-                      format_duration(timeout));
-  }
-  return result;
-}
-
-// A large version without an index takes longer to load, and gets that time while its reads
-// succeed.
-Result<void> MountedVolumes::check_cache_stall(const CacheRequest& request, Duration stall_time) {
-  if (request.is_required || stall_time < request.timeout) {
-    return {};
-  }
-  has_cache_timed_out_ = true;
-  return make_error(ErrorCode::kNoQuorum,
-                    "no read of the version's metadata has completed within {}, so it is skipped",
-                    format_duration(request.timeout));
-}
-
-Result<void> MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {
-  const std::string& key = request.cache->keys.front();
-  JobCache cache(*request.cache);
-  cache.warn_of_publication(
-      fmt::format("key={} is an empty local directory in this job, and is not published: {}", key,
-                  format_error(cause)));
-  request.options.may_publish = false;
-  const VolumeRoute route{
-      .name = "cache.local",
-      .parameters = {.size_bytes = request.creation->size_bytes, .privacy = Privacy::kPrivate}};
-  // The directory of a nested cache is in a mount that this thread serves.
-  const auto volume = LocalVolume::create(
-      get_loop(), route, request.outer_directory.empty() ? request.options.directory : "");
-  RAMVOL_RETURN_IF_ERROR(volume);
-  volumes_.push_back({.request = std::move(request),
-                      .route = route,
-                      .attachment = *volume,
-                      .cache = cache,
-                      .is_local = true});
-  return {};
-}
-
-Result<void> MountedVolumes::mount_cache(const MountRequest& request,
-                                         const std::function<bool()>& is_cancelled) {
-  JobCache cache(*request.cache);
-  while (true) {
-    const std::size_t volume_count = volumes_.size();
-    Result<void> result = add_clone(request, cache, is_cancelled);
-    bool is_volume_at_fault = !result && result.error().code == ErrorCode::kLost;
-    const bool is_attached = volumes_.size() > volume_count;
-    if (is_attached) {
-      result = mount_directory(volumes_.back(), is_volume_at_fault);
-    }
-    if (is_attached && !result && has_cache_timed_out_ && !request.cache->is_required) {
-      std::ignore = volumes_.back().mount->discard();
-      dynamic_cast<ClockedVolumeIo&>(*volumes_.back().attachment)
-          .release_with_action(ReleaseAction::kRetire, [](const Result<void>& /*result*/) {});
-      volumes_.pop_back();
-      return add_local_cache(request, result.error());
-    }
-    if (is_volume_at_fault && cache.skip_restored_version(result.error())) {
-      if (is_attached) {
-        std::ignore = volumes_.back().mount->discard();
-        std::ignore = release_volume(volumes_.back());
-        volumes_.pop_back();
-      }
-    } else if (!result && !is_attached && cache.may_run_without_clone(result.error())) {
-      return add_local_cache(request, result.error());
-    } else {
-      return result;
-    }
-  }
-}
-
-// An output is created before any wait, because it may replace only the volume that has its name
-// now. The first opening of the directories reports an unusable one before any named volume is
-// created.
-Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requests,
-                                           const std::function<bool()>& is_cancelled) {
-  for (const MountRequest& request : requests) {
-    if (request.cache && requests.size() > 1) {
-      job_caches_.push_back(request.cache->keys);
-    }
-  }
-  for (const MountRequest& request : requests) {
-    if (request.output && !is_cancelled()) {
-      RAMVOL_RETURN_IF_ERROR(
-          add_volume({.request = request, .output = NamedOutput(*request.output)}, is_cancelled));
-    }
-  }
-  const Time start_time = get_loop().get_time();
-  Result<void> result = wait_for_directories(requests, is_cancelled);
-  const Duration waited_time = get_loop().get_time() - start_time;
-  for (MountRequest request : requests) {
-    if (result && !is_cancelled() && request.outer_directory.empty()) {
-      result = request.open_directory();
-    }
-  }
-  for (MountRequest request : requests) {
-    request.busy_timeout -= std::min(request.busy_timeout, waited_time);
-    if (result && !is_cancelled() && !request.output) {
-      result =
-          request.cache ? mount_cache(request, is_cancelled) : add_volume({request}, is_cancelled);
-    }
-    if (result && !is_cancelled()) {
-      result = mount_attached_volumes();
-    }
-  }
-  directory_guard_.release_directories();
-  return result;
 }
 
 void MountedVolumes::serve_until(const std::function<bool()>& condition) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "job/mount_request.h"
 #include "job/mount_table_watcher.h"
 #include "job/result_file.h"
+#include "job/volume_attacher.h"
 
 namespace ramvol {
 
@@ -27,8 +29,9 @@ class MountedVolumes {
   static Result<std::unique_ptr<MountedVolumes>> create(const std::string& config_path,
                                                         SignalHandler signal_handler);
 
-  // Reserves the directories, and then attaches and mounts the volumes in order. The requests have
-  // one busy_timeout. May return early once is_cancelled() is true.
+  // Reserves the directories, attaches the volumes concurrently, and mounts them in order. The
+  // requests have one busy_timeout, and the order of make_mount_requests(). May return early once
+  // is_cancelled() is true.
   Result<void> mount_volumes(const std::vector<MountRequest>& requests,
                              const std::function<bool()>& is_cancelled);
 
@@ -74,6 +77,8 @@ class MountedVolumes {
     // Returns whether the release deletes it, unless it is sealed.
     [[nodiscard]] bool is_temporary() const;
     [[nodiscard]] bool is_output() const;
+    // Returns whether it is sealed and private, and no review has cancelled its publication.
+    [[nodiscard]] bool is_publishable() const;
     // Leaves a volume writable, and lets a private one be deleted.
     void cancel_seal();
     // Replaces the generated name of a private volume by its key or by the name of its output.
@@ -90,44 +95,73 @@ class MountedVolumes {
     bool is_local = false;                 // The attachment is a LocalVolume.
     bool is_sealed = false;                // By this process.
     bool has_failed_job = false;
+    bool has_started_release = false;
+    std::optional<Result<void>> release_result;
+    bool has_started_publication = false;  // Of a cache.
+    std::optional<Result<void>> publication_result;
+  };
+
+  struct PendingVolume {
+    Volume volume;
+    std::shared_ptr<VolumeAttacher> attacher;  // Null until it is started. Refers to `volume`.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
-  // Returns nothing if is_cancelled() becomes true first.
-  template <typename T, typename Start>
-  std::optional<Result<T>> wait_for_root(const Start& start,
-                                         const std::function<bool()>& is_cancelled);
-  Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
-                                    const std::function<bool()>& is_cancelled);
-  void find_route(Volume& volume, Callback<VolumeRoute> callback);
-  // Sets the route and the attachment. Leaves the latter null if it is cancelled.
-  Result<void> attach_volume(Volume& volume, const std::function<bool()>& is_cancelled);
-  // Attaches `volume` and appends it to volumes_, unless that fails or is cancelled.
-  Result<void> add_volume(Volume volume, const std::function<bool()>& is_cancelled);
-  Result<void> check_request(const MountRequest& request,
-                             const std::function<bool()>& is_cancelled);
   // Sets `is_volume_at_fault` if the error is that the volume's contents cannot be read.
   Result<void> mount_directory(Volume& volume, bool& is_volume_at_fault);
   // The same for a directory that is inside no other mount of the job.
   Result<void> prepare_directory(Volume& volume, bool& is_volume_at_fault);
   // Mounts each attached volume whose outer directory is mounted.
   Result<void> mount_attached_volumes();
-  // Like add_volume(). Fails with kNoQuorum at the timeout of a cache that is not required.
-  Result<void> add_clone(const MountRequest& request, const JobCache& cache,
-                         const std::function<bool()>& is_cancelled);
-  Result<void> check_cache_stall(const CacheRequest& request, Duration stall_time);
-  Result<void> add_local_cache(MountRequest request, const Error& cause);
-  Result<void> mount_cache(const MountRequest& request, const std::function<bool()>& is_cancelled);
   void handle_pending_signals();
 
-  // The rest is in volume_release.cc.
+  // In volume_start.cc.
+
+  static Volume make_volume(const MountRequest& request);
+  void find_route(Volume& volume, Callback<VolumeRoute> callback);
+  void start_attacher(PendingVolume& pending);
+  // Starts each one that no earlier pending volume must precede.
+  void start_independent_attachers();
+  [[nodiscard]] Result<void> check_pending_outputs() const;
+  Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
+                                    const std::function<bool()>& is_cancelled);
+  // Waits until its attacher is done.
+  Volume take_volume(PendingVolume& pending);
+  // Removes the first pending volume once its attacher is done, and appends it to volumes_ if it is
+  // attached.
+  Result<void> accept_first_volume();
+  // The same for all pending volumes, so that unmount_all() releases them.
+  void cancel_attachers(bool awaits_creations);
+  // Returns whether any clone after the first pending volume had been requested.
+  bool delete_later_clones();
+  bool retry_without_later_clones();
+  // Like accept_first_volume(), but cancels the attacher once is_cancelled() is true.
+  Result<void> add_volume(const std::function<bool()>& is_cancelled);
+  // Like add_volume(). Fails with kNoQuorum at the timeout of a cache that is not required.
+  Result<void> add_clone(const std::function<bool()>& is_cancelled);
+  Result<void> check_cache_stall(const CacheRequest& request, Duration stall_time);
+  Result<void> add_local_cache(MountRequest request, const Error& cause);
+  // For the first pending volume.
+  Result<void> mount_cache(const std::function<bool()>& is_cancelled);
+
+  // In volume_release.cc.
 
   // Cancels the seal and the publication of each output that must not have them. Adds the error of
   // an incomplete volume to `result`, and cancels all of them if that is an error.
   void review_outputs(const JobCompletion* completion, Result<void>& result);
   static Result<void> stop_mount(Volume& volume);
+  // Returns a callback that wait_for_calls() awaits.
+  Callback<void> track_call(Callback<void> callback = {});
+  void wait_for_calls();
+  void start_deletion(VolumeId volume_id);
+  // Sets volume.release_result, and then starts the deletion of a retired volume.
+  void start_release(Volume& volume);
+  // Starts it if necessary, and waits for that result.
   Result<void> release_volume(Volume& volume);
-  Result<void> publish_volume(Volume& volume);
+  void release_volumes(const JobCompletion* completion, Result<void>& result);
+  void start_cache_publication(Volume& volume, PublicationCondition condition);
+  Result<void> publish_output(Volume& volume, const JobCompletion& completion);
+  void publish_caches(const JobCompletion* completion, Result<void>& result);
 
   FileDescriptor signal_descriptor_;
   SignalHandler signal_handler_;
@@ -138,7 +172,11 @@ class MountedVolumes {
   std::unique_ptr<MountTableEvents> table_events_;
   MountTableWatcher mount_table_watcher_;
   std::vector<Volume> volumes_;
+  std::list<PendingVolume> pending_volumes_;  // Those that mount_volumes() has yet to add.
+  std::size_t pending_call_count_ = 0;        // See track_call().
   JobCacheKeys job_caches_;
+  Duration cache_wait_time_{};        // Counts against CloneTimeouts::total_timeout.
+  bool lacks_space_ = false;          // A clone then follows all volumes before it.
   bool has_cache_timed_out_ = false;  // The job's further caches then do not wait.
   bool has_cancellation_ = false;     // A signal has asked for termination.
   // Neither the seal of a named volume nor the publication of an output can be undone, so a

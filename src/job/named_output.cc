@@ -26,10 +26,15 @@ void NamedOutput::create_volume(RootClient& root_client, const CreateVolumeOptio
       });
 }
 
-Result<void> NamedOutput::publish_volume(ClientStack& stack, VolumeId volume_id) {
-  const Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
-    stack.get_root_client().publish_output(request_.name, volume_id, request_.ttl, callback);
-  });
+void NamedOutput::publish_volume(RootClient& root_client, VolumeId volume_id,
+                                 Callback<void> callback) {
+  root_client.publish_output(request_.name, volume_id, request_.ttl,
+                             [this, callback = std::move(callback)](const Result<void>& result) {
+                               callback(record_publication(result));
+                             });
+}
+
+Result<void> NamedOutput::record_publication(const Result<void>& result) {
   if (result) {
     result_.is_published = true;
     return {};

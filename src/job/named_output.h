@@ -31,8 +31,8 @@ class NamedOutput {
                      Callback<VolumeRoute> callback) const;
 
   // Gives the sealed volume its name. After a failure the root deletes the volume, unless the error
-  // is kUnknownOutcome and the volume has been published.
-  Result<void> publish_volume(ClientStack& stack, VolumeId volume_id);
+  // is kUnknownOutcome and the volume has been published. This object must outlive the call.
+  void publish_volume(RootClient& root_client, VolumeId volume_id, Callback<void> callback);
 
   // Replaces the generated name of the volume, which its user never sees, by that of the output.
   [[nodiscard]] Error name_output_in_error(Error error) const;
@@ -40,6 +40,8 @@ class NamedOutput {
   [[nodiscard]] const OutputResult& get_result() const { return result_; }
 
  private:
+  Result<void> record_publication(const Result<void>& result);
+
   OutputRequest request_;
   OutputResult result_;
 };

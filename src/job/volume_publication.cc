@@ -60,8 +60,11 @@ Result<void> publish_sealed_volume(ClientStack& stack, const OutputRequest& requ
   RAMVOL_RETURN_IF_ERROR(validate_ttl(request.ttl));
   NamedOutput output(request);
   return write_output(stack, output, options, write_contents)
-      .and_then(
-          [&](const VolumeRoute& route) { return output.publish_volume(stack, route.volume_id); });
+      .and_then([&](const VolumeRoute& route) {
+        return stack.wait_for_result<void>([&](const auto& callback) {
+          output.publish_volume(stack.get_root_client(), route.volume_id, callback);
+        });
+      });
 }
 
 Result<void> publish_writable_volume(ClientStack& stack, const std::string& name,
@@ -99,8 +102,8 @@ Result<void> publish_cache_version(ClientStack& stack, const std::string& key, D
   Result<void> result = stack.wait_for_result<void>([&](const auto& callback) {
     stack.get_root_client().publish_cache(key, clone->route.volume_id, key_ttl, callback);
   });
-  if (!result) {
-    delete_refused_clone(stack, clone->route.volume_id, result.error());
+  if (!result && is_publication_refused(result.error())) {
+    delete_private_volume(stack, clone->route.volume_id);
   }
   return result;
 }

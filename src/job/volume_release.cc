@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "job/mounted_volumes.h"
 
 namespace ramvol {
@@ -14,6 +15,10 @@ bool MountedVolumes::Volume::is_temporary() const {
 
 bool MountedVolumes::Volume::is_output() const {
   return cache ? request.options.may_publish : !request.is_read_only && !is_temporary();
+}
+
+bool MountedVolumes::Volume::is_publishable() const {
+  return is_sealed && request.is_private() && request.seals_volume();
 }
 
 void MountedVolumes::Volume::cancel_seal() {
@@ -34,7 +39,7 @@ Result<void> MountedVolumes::Volume::describe_result(const Result<void>& result)
 void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void>& result) {
   handle_pending_signals();
   for (Volume& volume : volumes_) {
-    if (completion == nullptr || !result || !volume.is_output()) {
+    if (completion == nullptr || !result || !volume.is_output() || volume.has_started_publication) {
       continue;
     }
     const Result<void> check = completion->check_output(volume.request.options.directory);
@@ -88,46 +93,160 @@ Result<void> MountedVolumes::stop_mount(Volume& volume) {
   });
 }
 
+Callback<void> MountedVolumes::track_call(Callback<void> callback) {
+  ++pending_call_count_;
+  return [this, callback = std::move(callback)](Result<void> result) {
+    if (!result) {
+      stack_->add_connection_warning(result.error());
+    }
+    if (callback) {
+      callback(std::move(result));
+    }
+    --pending_call_count_;
+  };
+}
+
+void MountedVolumes::wait_for_calls() {
+  serve_until([this] { return pending_call_count_ == 0; });
+}
+
+// If it fails, the volume's ttl or the root's timeout deletes the volume.
+void MountedVolumes::start_deletion(VolumeId volume_id) {
+  stack_->get_root_client().delete_volume_by_id(volume_id, track_call());
+}
+
 // The root would delete a retired volume by itself, but only after its replicas have reported.
-Result<void> MountedVolumes::release_volume(Volume& volume) {
+void MountedVolumes::start_release(Volume& volume) {
+  if (std::exchange(volume.has_started_release, true)) {
+    return;
+  }
   if (volume.is_local) {
-    return {};
+    volume.release_result.emplace();
+    return;
   }
   ReleaseAction action = volume.request.release_action;
   if (action == ReleaseAction::kRetire && !volume.is_temporary()) {
     action = ReleaseAction::kKeep;
   }
-  RAMVOL_RETURN_IF_ERROR(stack_->wait_for_result<void>([&](const auto& callback) {
-    dynamic_cast<ClockedVolumeIo&>(*volume.attachment).release_with_action(action, callback);
-  }));
-  volume.is_sealed = volume.request.seals_volume();
-  if (action == ReleaseAction::kRetire) {
-    std::ignore = stack_->wait_for_result<void>([&](const auto& callback) {
-      stack_->get_root_client().delete_volume_by_id(volume.route.volume_id, callback);
-    });
-  }
-  return {};
+  const auto handle_result = [this, &volume, action,
+                              is_seal = volume.request.seals_volume()](const Result<void>& result) {
+    volume.release_result = result;
+    volume.is_sealed = result && is_seal;
+    if (result && action == ReleaseAction::kRetire) {
+      start_deletion(volume.route.volume_id);
+    }
+  };
+  dynamic_cast<ClockedVolumeIo&>(*volume.attachment)
+      .release_with_action(action, track_call(handle_result));
 }
 
-Result<void> MountedVolumes::publish_volume(Volume& volume) {
-  const VolumeId volume_id = volume.route.volume_id;
-  if (!volume.is_sealed) {
-    if (volume.cache && volume.has_failed_job) {
+Result<void> MountedVolumes::release_volume(Volume& volume) {
+  start_release(volume);
+  serve_until([&] { return volume.release_result.has_value(); });
+  return volume.describe_result(*volume.release_result);
+}
+
+// A private volume can still be deleted after its seal, so all of them are sealed at once. If one
+// cannot be sealed, no volume of --seal is, and if one of those cannot, nothing is published.
+void MountedVolumes::release_volumes(const JobCompletion* completion, Result<void>& result) {
+  review_outputs(completion, result);
+  std::vector<Volume*> order;
+  for (Volume& volume : std::views::reverse(volumes_)) {
+    order.push_back(&volume);
+    if (volume.request.is_private() || !volume.request.seals_volume()) {
+      start_release(volume);
+    }
+    if (!volume.is_local && volume.request.release_action != ReleaseAction::kKeep) {
+      stack_->get_root_client().prepare_request();
+    }
+  }
+  std::ranges::stable_partition(order, &Volume::has_started_release);
+  for (Volume* volume : order) {
+    if (!volume->has_started_release) {
+      review_outputs(completion, result);
+      is_committing_ |= volume->request.seals_volume();
+    }
+    result = combine_results(result, release_volume(*volume));
+  }
+}
+
+void MountedVolumes::start_cache_publication(Volume& volume, PublicationCondition condition) {
+  volume.has_started_publication = true;
+  volume.publication_result.reset();
+  volume.cache->publish_clone(
+      stack_->get_root_client(), volume.route.volume_id, std::move(condition),
+      track_call([&volume](const Result<void>& result) { volume.publication_result = result; }));
+}
+
+// The requests of the caches travel with that of the last output. The root holds them until that is
+// published, so that no failure of an output leaves a published cache.
+Result<void> MountedVolumes::publish_output(Volume& volume, const JobCompletion& completion) {
+  RootClient& root_client = stack_->get_root_client();
+  is_committing_ = true;
+  volume.output->publish_volume(
+      root_client, volume.route.volume_id,
+      track_call([&volume](const Result<void>& result) { volume.publication_result = result; }));
+  const bool is_last = std::none_of(&volume + 1, volumes_.data() + volumes_.size(),
+                                    [](const Volume& other) { return other.output.has_value(); });
+  for (Volume& other : volumes_) {
+    if (is_last && other.cache && other.is_publishable() && other.cache->may_replace_version() &&
+        root_client.get_known_feature_level() >= kPublicationConditionFeatureLevel) {
+      start_cache_publication(other,
+                              {volume.route.volume_id, [&completion, &other] {
+                                 return !other.is_publishable() ||
+                                        !completion.check_output(other.request.options.directory);
+                               }});
+    }
+  }
+  serve_until([&] { return volume.publication_result.has_value(); });
+  return volume.describe_result(*volume.publication_result);
+}
+
+void MountedVolumes::publish_caches(const JobCompletion* completion, Result<void>& result) {
+  auto caches = volumes_ | std::views::filter([](const Volume& volume) { return !!volume.cache; });
+  const auto wait_for_publications = [&] {
+    serve_until([&] {
+      return std::ranges::all_of(caches, [](const Volume& volume) {
+        return !volume.has_started_publication || volume.publication_result.has_value();
+      });
+    });
+  };
+  if (!result) {
+    review_outputs(completion, result);
+  }
+  wait_for_publications();
+  for (Volume& volume : caches) {
+    // kBusy: the publication was conditional, and has had no effect.
+    volume.has_started_publication =
+        volume.publication_result &&
+        (*volume.publication_result || volume.publication_result->error().code != ErrorCode::kBusy);
+  }
+  review_outputs(completion, result);
+  for (Volume& volume : caches) {
+    if (volume.has_started_publication) {
+      continue;
+    }
+    if (volume.is_publishable() && volume.cache->may_replace_version()) {
+      start_cache_publication(volume, {});
+    } else if (volume.is_sealed) {
+      if (volume.is_publishable()) {
+        volume.cache->warn_of_skipped_version();
+      }
+      start_deletion(volume.route.volume_id);
+    } else if (volume.has_failed_job) {
       volume.cache->report_full_version(*stack_, volume.route);
     }
-    return {};
   }
-  if (!volume.request.is_private()) {
-    stack_->report_seal(volume.route.name);
-  } else if (!volume.request.seals_volume()) {  // A review after the seal has cancelled it.
-    delete_private_volume(*stack_, volume_id);
-  } else if (volume.cache) {
-    volume.cache->publish_clone(*stack_, volume_id);
-  } else {
-    is_committing_ = true;
-    return volume.output->publish_volume(*stack_, volume_id);
+  wait_for_publications();
+  for (Volume& volume : caches) {
+    if (volume.has_started_publication) {
+      const Result<void>& publication = *volume.publication_result;
+      volume.cache->record_publication(publication);
+      if (!publication && is_publication_refused(publication.error())) {
+        start_deletion(volume.route.volume_id);
+      }
+    }
   }
-  return {};
 }
 
 // Each step can take seconds, during which the job can be cancelled, so a review precedes each.
@@ -143,22 +262,23 @@ Result<void> MountedVolumes::unmount_all(const JobCompletion* completion) {
     review_outputs(completion, result);
     result = combine_results(result, volume->describe_result(stop_mount(*volume)));
   }
-  // A private volume can still be deleted after its seal. So if one cannot be sealed, no volume of
-  // --seal is, and if one of those cannot, nothing is published.
-  for (const bool is_private : {true, false}) {
-    for (Volume& volume : std::views::reverse(volumes_)) {
-      if (volume.request.is_private() == is_private) {
-        review_outputs(completion, result);
-        is_committing_ |= !is_private && volume.request.seals_volume();
-        result = combine_results(result, volume.describe_result(release_volume(volume)));
-      }
-    }
-  }
+  release_volumes(completion, result);
   // The outputs are first, so no cache is published by a job that fails here.
   for (Volume& volume : volumes_) {
+    if (!volume.is_sealed || volume.cache) {
+      continue;
+    }
     review_outputs(completion, result);
-    result = combine_results(result, volume.describe_result(publish_volume(volume)));
+    if (!volume.output) {
+      stack_->report_seal(volume.route.name, track_call());
+    } else if (completion != nullptr && volume.is_publishable()) {
+      result = combine_results(result, publish_output(volume, *completion));
+    } else {
+      start_deletion(volume.route.volume_id);
+    }
   }
+  publish_caches(completion, result);
+  wait_for_calls();
   return result;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 
@@ -46,28 +47,38 @@ LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
               {.handle_leader = std::bind_front(&LeaderChannel::handle_leader, this)}) {}
 
 void LeaderChannel::send_request(control::Request request, Time start_time,
-                                 Callback<control::Response> callback) {
-  const Time now = runtime_.get_time();
+                                 Callback<control::Response> callback,
+                                 std::function<bool()> is_cancelled) {
   const std::uint64_t operation_id = ++operation_count_;
   Operation& operation = operations_[operation_id];
   request.set_accepts_gateway(true);
   operation = {.request = std::move(request),
                .start_time = start_time,
                .timeout_start_time = start_time,
-               .callback = std::move(callback)};
+               .callback = std::move(callback),
+               .is_cancelled = std::move(is_cancelled)};
   operation.deadline_timer = timers_.schedule(
       get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
   if (!timers_.is_pending(progress_timer_)) {
     progress_timer_ =
         timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
   }
-  const bool is_leader_confirmed =
-      now - get_leader_contact_time() < ControlTuning::kLeaderConfirmationTimeout;
-  if (leader_path_ && (is_leader_confirmed || !is_mutation(operation.request))) {
+  if (is_leader_confirmed() || (leader_path_ && !is_mutation(operation.request))) {
     send_attempt(operation_id, operation);
   } else {
     finder_.start_search();
   }
+}
+
+void LeaderChannel::confirm_leader() {
+  if (!is_leader_confirmed()) {
+    finder_.start_search();
+  }
+}
+
+bool LeaderChannel::is_leader_confirmed() const {
+  return leader_path_ && runtime_.get_time() - get_leader_contact_time() <
+                             ControlTuning::kLeaderConfirmationTimeout;
 }
 
 Duration LeaderChannel::get_time_left(const Operation& operation) const {
@@ -93,6 +104,11 @@ void LeaderChannel::check_deadline(std::uint64_t operation_id) {
 
 void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
   operation.receiver = leader_path_;
+  if (operation.unresolved_count == 0 && operation.is_cancelled && operation.is_cancelled()) {
+    return timers_.reschedule(operation.deadline_timer, 0s, [this, operation_id] {
+      complete_operation(operation_id, make_error(ErrorCode::kBusy, "the request was cancelled"));
+    });
+  }
   operation.send_time = runtime_.get_time();
   control::Request request = operation.request;
   request.set_call_age_ns((operation.send_time - operation.start_time).count());

@@ -18,9 +18,15 @@ class LeaderChannel {
   // `request` may be executed more than once, so it must be idempotent, but no execution starts
   // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
-  // `start_time`, or after the latest notice of the leader's overload.
-  void send_request(control::Request request, Time start_time,
-                    Callback<control::Response> callback);
+  // `start_time`, or after the latest notice of the leader's overload. It fails with kBusy if
+  // the optional is_cancelled() is true before an attempt, and no earlier one can have had an
+  // effect.
+  void send_request(control::Request request, Time start_time, Callback<control::Response> callback,
+                    std::function<bool()> is_cancelled = {});
+
+  // Starts the probe that the next request would otherwise have to wait for, if it needs one.
+  void confirm_leader();
+  [[nodiscard]] Time get_leader_contact_time() const;
 
   RpcChannel& get_rpc_channel() { return channel_; }
   LeaderFinder& get_finder() { return finder_; }
@@ -31,6 +37,7 @@ class LeaderChannel {
     Time start_time;
     Time timeout_start_time;  // The start, or when a gateway has last deferred the request.
     Callback<control::Response> callback;
+    std::function<bool()> is_cancelled;
     std::optional<Path> receiver;  // Of the latest attempt, until that one fails.
     Time send_time{};
     std::optional<std::uint64_t> random_id;  // Once an attempt has carried it.
@@ -42,7 +49,7 @@ class LeaderChannel {
   };
 
   [[nodiscard]] Duration get_time_left(const Operation& operation) const;
-  [[nodiscard]] Time get_leader_contact_time() const;
+  [[nodiscard]] bool is_leader_confirmed() const;
   void check_deadline(std::uint64_t operation_id);
   void send_attempt(std::uint64_t operation_id, Operation& operation);
   void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number, const Path& receiver,

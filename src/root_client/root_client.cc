@@ -88,35 +88,40 @@ class RootClient::Implementation {
   // Sends `request` unless `validation` has failed, and passes convert(response) to `callback`.
   template <typename T, typename Convert>
   void call_leader(const Result<void>& validation, control::Request request, Convert convert,
-                   Callback<T> callback, std::optional<Time> start_time = {}) {
+                   Callback<T> callback, std::optional<Time> start_time = {},
+                   std::function<bool()> is_cancelled = {}) {
     if (!validation) {
       timers_.schedule(0s, [error = validation.error(), callback = std::move(callback)] {
         callback(tl::unexpected(error));
       });
       return;
     }
-    send_request(std::move(request), start_time.value_or(runtime.get_time()),
-                 [convert, callback = std::move(callback)](auto response) {
-                   callback(std::move(response).map(convert));
-                 });
+    send_request(
+        std::move(request), start_time.value_or(runtime.get_time()),
+        [convert, callback = std::move(callback)](auto response) {
+          callback(std::move(response).map(convert));
+        },
+        std::move(is_cancelled));
   }
 
   // A root without tenants refuses the lookup, and so never gets a request whose tenant it ignores.
-  void send_request(control::Request request, Time start_time,
-                    Callback<control::Response> callback) {
+  void send_request(control::Request request, Time start_time, Callback<control::Response> callback,
+                    std::function<bool()> is_cancelled = {}) {
     if (options.tenant_name.empty() || !is_within_tenant(request)) {
-      return channel.send_request(std::move(request), start_time, std::move(callback));
+      return channel.send_request(std::move(request), start_time, std::move(callback),
+                                  std::move(is_cancelled));
     }
     if (tenant_id_) {
       request.set_tenant_id(get_value(*tenant_id_));
-      return channel.send_request(std::move(request), start_time, std::move(callback));
+      return channel.send_request(std::move(request), start_time, std::move(callback),
+                                  std::move(is_cancelled));
     }
     find_tenant(options.tenant_name, [=, this](const Result<control::TenantSummary>& tenant) {
       if (!tenant) {
         return callback(tl::unexpected(tenant.error()));
       }
       tenant_id_ = tenant_id_.value_or(TenantId{tenant->tenant_id()});
-      send_request(request, start_time, callback);
+      send_request(request, start_time, callback, is_cancelled);
     });
   }
 
@@ -376,14 +381,20 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
 
 void RootClient::publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                                Callback<void> callback) {
+  publish_cache_if(key, volume_id, key_ttl, {}, std::move(callback));
+}
+
+void RootClient::publish_cache_if(const std::string& key, VolumeId volume_id, Duration key_ttl,
+                                  PublicationCondition condition, Callback<void> callback) {
   control::Request request;
   control::PublishCacheRequest& publish = *request.mutable_publish_cache();
+  publish.set_preceding_output_id(get_value(condition.preceding_output_id));
   publish.set_key(key);
   publish.set_volume_id(get_value(volume_id));
   publish.set_ttl_ns(key_ttl.count());
   const Result<void> validation = validate_publish_request(publish);
   implementation_->call_leader(validation, std::move(request), discard_response,
-                               std::move(callback));
+                               std::move(callback), {}, std::move(condition.is_cancelled));
 }
 
 void RootClient::create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback) {
@@ -643,6 +654,17 @@ void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {
 void RootClient::send_request(control::Request request, Time start_time,
                               Callback<control::Response> callback) {
   implementation_->send_request(std::move(request), start_time, std::move(callback));
+}
+
+void RootClient::prepare_request() { implementation_->channel.confirm_leader(); }
+
+Time RootClient::get_contact_time() const {
+  LeaderChannel& channel = implementation_->channel;
+  return std::max(channel.get_leader_contact_time(), channel.get_finder().get_overload_time());
+}
+
+std::uint32_t RootClient::get_known_feature_level() const {
+  return implementation_->channel.get_finder().get_view().feature_level();
 }
 
 Runtime& RootClient::get_runtime() const { return implementation_->runtime; }

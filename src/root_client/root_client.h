@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -91,6 +92,15 @@ struct CacheClone {
   std::vector<std::string> warnings;        // For the user, such as why a version was skipped.
 };
 
+// A publication that fails either part has no effect, and its error is kBusy.
+struct PublicationCondition {
+  // The root waits up to ControlTuning::kMaxPrecedingOutputWait for this output's publication,
+  // which must already be requested. Needs kPublicationConditionFeatureLevel. 0: none.
+  VolumeId preceding_output_id{};
+  // Optional. It is checked before each attempt, unless an earlier one may have taken effect.
+  std::function<bool()> is_cancelled;
+};
+
 struct VolumeUpdate {
   std::optional<std::uint64_t> size_bytes;
   std::optional<Duration> ttl;  // Zero removes it.
@@ -154,6 +164,8 @@ class RootClient : public VolumeLocator {
   // Fails with kNotFound if the clone's first or restored key was deleted after its creation.
   void publish_cache(const std::string& key, VolumeId volume_id, Duration key_ttl,
                      Callback<void> callback);
+  void publish_cache_if(const std::string& key, VolumeId volume_id, Duration key_ttl,
+                        PublicationCondition condition, Callback<void> callback);
 
   // Creates an empty private volume with a generated name. See docs/design/private-volumes.md.
   void create_output(const CreateOutputOptions& options, Callback<VolumeRoute> callback);
@@ -241,6 +253,13 @@ class RootClient : public VolumeLocator {
 
   // Adds nodes through which to find the root, such as the members of a VolumeRoute.
   void add_addresses(const std::vector<Address>& addresses);
+
+  // Confirms the leader now, if a request that changes something would first have to.
+  void prepare_request();
+  // Returns when the leader has last answered, or has said that it is working through a backlog.
+  [[nodiscard]] Time get_contact_time() const;
+  // Returns a lower bound of the cluster's level, from the answers so far.
+  [[nodiscard]] std::uint32_t get_known_feature_level() const;
 
   // Sends `request` without validating it. Its timeout counts from `start_time`.
   void send_request(control::Request request, Time start_time,

@@ -116,6 +116,8 @@ class RequestAuthorizer {
 
   Result<void> authorize_publication(const control::PublishCacheRequest& request) const {
     RAMVOL_RETURN_IF_ERROR(authorize_key(Action::kWrite, request.key()));
+    RAMVOL_RETURN_IF_ERROR(
+        authorize_id_unless_deleted(Action::kRead, VolumeId{request.preceding_output_id()}));
     return authorize_id(Action::kWrite, VolumeId{request.volume_id()});
   }
 

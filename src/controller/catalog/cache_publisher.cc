@@ -65,6 +65,28 @@ bool was_published(ClusterState& state, VolumeId volume_id) {
          (volume->lineage.is_published() || state.get_caches().find_key(volume_id) != nullptr);
 }
 
+// A retry must get the verdict of an earlier attempt, also if the output has since been deleted.
+Result<bool> check_preceding_output(ClusterState& state, TenantId tenant_id,
+                                    const control::PublishCacheRequest& request, bool is_overdue) {
+  const VolumeId clone_id{request.volume_id()};
+  if (request.preceding_output_id() == 0 || state.find_volume(clone_id) == nullptr ||
+      was_published(state, clone_id)) {
+    return true;
+  }
+  const Volume* output = state.find_volume(VolumeId{request.preceding_output_id()});
+  if (output != nullptr && output->get_tenant_id() == tenant_id) {
+    if (output->has_answered_publication) {
+      return true;
+    }
+    if (output->phase == control::PHASE_ACTIVE && !is_overdue) {
+      return false;
+    }
+  }
+  mark_rare_branch("root.unpublished_preceding_output");
+  return make_error(ErrorCode::kBusy, "preceding_output_id={} is not published",
+                    request.preceding_output_id());
+}
+
 Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,
                              const control::PublishCacheRequest& request) {
   if (was_published(state, VolumeId{request.volume_id()})) {

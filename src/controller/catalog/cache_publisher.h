@@ -11,6 +11,11 @@ namespace ramvol {
 // Returns whether a key names the volume, or has named it.
 bool was_published(ClusterState& state, VolumeId volume_id);
 
+// Returns whether the publication may proceed, or false while it waits for its preceding output.
+// Fails with kBusy if that output is aborted, or its publication has not succeeded at `is_overdue`.
+Result<bool> check_preceding_output(ClusterState& state, TenantId tenant_id,
+                                    const control::PublishCacheRequest& request, bool is_overdue);
+
 // Fails unless the volume is of that tenant and a replica has reported its seal, and if one of
 // the keys that the volume watches was deleted after its creation.
 Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Claims& publisher,

@@ -166,18 +166,30 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
   if (const Result<void> validation = validate_publish_request(request); !validation) {
     return context_.respond_done(origin, validation);
   }
+  const auto publish = [=, this](bool is_overdue) {
+    const Result<bool> may_publish = check_preceding_output(state_, tenant_id, request, is_overdue);
+    if (may_publish && !*may_publish) {
+      return false;
+    }
+    const Result<void> publication =
+        may_publish
+            .and_then([&](bool /*may_publish*/) {
+              return check_skipped_version(state_, tenant_id, request, context_.runtime.get_time());
+            })
+            .and_then([&] {
+              return publish_version(state_, tenant_id, context_.get_principal(origin).claims,
+                                     request);
+            });
+    if (publication) {
+      respond_after_key_change(origin, {tenant_id, request.key()}, VolumeId{request.volume_id()});
+    } else {
+      context_.respond_done(origin, publication);
+    }
+    return true;
+  };
   run_with_known_seals(
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
-        const Result<void> publication =
-            check_skipped_version(state_, tenant_id, request, context_.runtime.get_time())
-                .and_then([&] {
-                  return publish_version(state_, tenant_id, context_.get_principal(origin).claims,
-                                         request);
-                });
-        if (!publication) {
-          return context_.respond_done(origin, publication);
-        }
-        respond_after_key_change(origin, {tenant_id, request.key()}, VolumeId{request.volume_id()});
+        pending_answers_.add_long_step(ControlTuning::kMaxPrecedingOutputWait, publish);
       });
 }
 

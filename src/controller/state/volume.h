@@ -109,7 +109,9 @@ struct Volume {
   bool is_stalled = false;       // Has had no leader for a while, so its copies make no progress.
   bool is_dirty = false;         // Queued for reconciliation.
   bool has_abort_timer = false;  // See schedule_output_abort().
-  bool is_retained = false;      // By DeletedRecords.
+  // This leader has answered the publication of the output with success.
+  bool has_answered_publication = false;
+  bool is_retained = false;  // By DeletedRecords.
   std::optional<control::VolumeState> counted_state;
   control::VolumeState logged_state = control::VOLUME_HEALTHY;
   std::optional<Time> leaderless_time;     // Since when no replica is known to serve.

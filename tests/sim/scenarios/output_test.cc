@@ -259,6 +259,94 @@ TEST_F(Outputs, AreNotRefusedBecauseOfACreationThatHasNotSucceeded) {
   EXPECT_EQ(find_artifact(), early_id);
 }
 
+class ConditionalPublication : public testing::Test, protected OutputScenario {
+ protected:
+  ConditionalPublication() {
+    previous_id = publish_version("key", "previous");
+    output_id = seal_output();
+    clone_id = clone_cache({"key"}).route.volume_id;
+    EXPECT_OK(write_and_release(clone_id, "next one"));
+  }
+
+  auto start_cache_publication() {
+    return cluster.add_client().call_root(
+        &RootClient::publish_cache_if, "key", clone_id, 1h,
+        PublicationCondition{output_id, [this] { return is_cancelled; }});
+  }
+
+  VolumeId get_version_id() {
+    return VolumeId{call_root(&RootClient::list_caches).value().at(0).version().volume_id()};
+  }
+
+  VolumeId previous_id{};
+  VolumeId output_id{};
+  VolumeId clone_id{};
+  bool is_cancelled = false;
+};
+
+TEST_F(ConditionalPublication, WaitsForItsOutput) {
+  const auto publication = start_cache_publication();
+  cluster.advance_time(500ms);
+  EXPECT_EQ(get_version_id(), previous_id);
+
+  ASSERT_OK(publish_output(output_id));
+
+  EXPECT_OK(publication.wait_for_result());
+  EXPECT_EQ(get_version_id(), clone_id);
+}
+
+TEST_F(ConditionalPublication, IsRefusedIfItsOutputIsAborted) {
+  ASSERT_OK(publish_output(seal_output()));
+  const auto publication = start_cache_publication();
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kAlreadyExists);
+
+  EXPECT_ERROR(publication.wait_for_result(), ErrorCode::kBusy);
+  EXPECT_EQ(get_version_id(), previous_id);
+}
+
+TEST_F(ConditionalPublication, IsRefusedIfTheOutcomeOfItsOutputIsUnknown) {
+  drop_updates(cluster.get_followers(output_id));
+  const auto publication = start_cache_publication();
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kUnknownOutcome);
+
+  EXPECT_ERROR(publication.wait_for_result(), ErrorCode::kBusy);
+  network.set_frame_filter({});
+  EXPECT_EQ(get_version_id(), previous_id);
+}
+
+TEST_F(ConditionalPublication, HasNoEffectAfterItsRefusalAndMayBeRepeated) {
+  EXPECT_ERROR(start_cache_publication().wait_for_result(), ErrorCode::kBusy);
+
+  ASSERT_OK(publish_output(output_id));
+
+  EXPECT_EQ(get_version_id(), previous_id);
+  EXPECT_OK(call_root(&RootClient::publish_cache, "key", clone_id, 1h));
+}
+
+TEST_F(ConditionalPublication, KeepsItsVerdictAfterTheOutputsRecordIsErased) {
+  ASSERT_OK(publish_output(output_id));
+  ASSERT_OK(start_cache_publication().wait_for_result());
+  ASSERT_OK(call_root(&RootClient::delete_volume, "artifact"));
+  cluster.advance_time(1min);
+
+  EXPECT_OK(start_cache_publication().wait_for_result());
+}
+
+TEST_F(ConditionalPublication, IsNotSentAfterItsCancellation) {
+  ASSERT_OK(publish_output(output_id));
+  cluster.get_leader(get_root_id()).pause_host();
+  const auto publication = start_cache_publication();
+  cluster.advance_time(200ms);
+
+  is_cancelled = true;
+
+  EXPECT_ERROR(publication.wait_for_result(), ErrorCode::kBusy);
+  std::ranges::for_each(cluster.get_nodes(), &SimulatedNode::resume_host);
+  EXPECT_EQ(get_version_id(), previous_id);
+}
+
 // Two replicas of an unsealed volume reach each other and their writer, but no other node.
 class UnfencedName : public testing::Test, protected OutputScenario {
  protected:

@@ -19,6 +19,7 @@ CacheRecord = dict[str, Any]
 
 FAILOVER_NANOSECONDS = 10_000_000_000
 CACHE_TIMEOUT_NANOSECONDS = 2_000_000_000
+CACHE_DELAY_WARNING = re.compile(r"warning: key=\S+ has delayed this job")  # It got its clone.
 MAX_DESCRIPTIONS_PER_RULE = 5
 ERROR_EVENT_KINDS = {"pause", "stall", "outage", "no_quorum", "loss"}
 DELAY_EVENT_KINDS = {"fault", "slow_link"}  # These may only delay a job.
@@ -78,7 +79,7 @@ def has_only_cache_timeout(job: CacheRecord) -> bool:
     """Return whether the job has waited for the default timeout, and had no other trouble."""
     return bool(
         has_local_directory(job) and job["stderr"].count("\n") == 1
-        and "no_quorum: " in job["stderr"] and " within 2s" in job["stderr"]
+        and "no_quorum: " in job["stderr"] and re.search(" within (2|10)s", job["stderr"])
         and job["exit_code"] == job.get("command_code")
         and job["command_start_time"] - job["invoke_time"] >= CACHE_TIMEOUT_NANOSECONDS
     )
@@ -254,7 +255,7 @@ class CacheChecker:
         reason = self._find_reason_not_to_publish(job)
         is_published = bool(result and result["published"])
         self.counts[f"cache.job.{'published' if is_published else reason or 'not_saved'}"] += 1
-        has_warning = "warning:" in job["stderr"]
+        has_warning = "warning:" in CACHE_DELAY_WARNING.sub("", job["stderr"])
         if is_published and (reason or exit_code != 0):
             self._add_violation("wrong_result", job, f"the job published, but has {reason=}")
         elif exit_code == 0 and (job.get("command_code") != 0 or reason == "lapsed"):

@@ -1,0 +1,134 @@
+"""A job requests its volumes together, and publishes them together, without changing the order."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness.programs import EXIT_CODES
+from harness.waiting import wait_until
+
+VOLUME_BYTES = 8 << 20
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "512MiB")
+
+
+class Job:
+    """Prints the file `old` of its cache, changes its directories, and exits when stdin closes."""
+
+    def __init__(self, cluster, output_name="artifact", *options):
+        cache, output = cluster.make_path("cache"), cluster.make_path("output")
+        self.result_path = cluster.make_path("result.json")
+        script = "cat $0/old; echo old > $0/old; echo text > $1/file; echo started; cat"
+        self.process, self.log_path = cluster.spawn(
+            "run", "--result-file", self.result_path, "--size", VOLUME_BYTES, *options,
+            "--cache", f"deps:{cache}", "--output", f"{output_name}:{output}",
+            "--", "sh", "-c", script, cache, output, stdin=subprocess.PIPE,
+        )
+
+    def wait_for_start(self):
+        wait_until(lambda: "started" in self.log_path.read_text(), "the command started")
+        return self
+
+    def finish(self):
+        """Return the exit code, and `published` of the output and of all caches."""
+        self.process.stdin.close()
+        exit_code = self.process.wait(60)
+        result = json.loads(self.result_path.read_text())
+        return exit_code, *(entry["published"] for entry in result["outputs"] + result["caches"])
+
+
+def get_follower_names(cluster):
+    return [node["name"] for node in cluster.list_nodes() if not node["root_leader"]]
+
+
+def count_reserved_bytes(cluster):
+    return cluster.run_json("status")["reserved_bytes"]
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_json("volume", "list")]
+
+
+@pytest.mark.timed
+def test_all_volumes_are_requested_before_the_first_one_exists(cluster):
+    initial_byte_count = count_reserved_bytes(cluster)
+    with cluster.pause_daemons(get_follower_names(cluster)[-1]):  # Each creation waits for it.
+        job = Job(cluster, "artifact", "--volume", f"named:{cluster.make_path('named')}")
+        wait_until(
+            lambda: count_reserved_bytes(cluster) >= initial_byte_count + 9 * VOLUME_BYTES,
+            "the root had placed three volumes")
+    assert job.finish() == (0, True, True)
+
+
+@pytest.mark.timed
+def test_no_job_of_a_burst_starts_cold_while_a_slow_root_answers(cluster):
+    assert Job(cluster, "first").finish() == (0, True, True)
+    client = cluster.use_default_cache_timeout()
+    with cluster.pause_daemons(get_follower_names(cluster)[-1]):  # Each creation waits for it.
+        jobs = []
+        for _ in range(8):
+            directory = cluster.make_path("cache")
+            jobs.append(client.spawn("run", "--cache", f"deps:{directory}:no-save", "--",
+                                     "cat", directory / "old"))
+        time.sleep(3.5)
+    assert [process.wait(60) for process, _ in jobs] == [0] * len(jobs)
+    assert any("key=deps has delayed this job by" in path.read_text() for _, path in jobs)
+
+
+@pytest.mark.timed
+def test_timeout_of_the_user_also_ends_while_the_root_answers(cluster):
+    with cluster.pause_daemons(get_follower_names(cluster)[-1]):
+        result = cluster.run("run", "--cache", f"deps:{cluster.make_path('cache')}:size=8MiB",
+                             "--cache-timeout", "1s", "--", "true")
+    assert b"the cluster has provided no clone within 1s" in result.stderr
+
+
+@pytest.mark.parametrize("options", [(), ("--rm",)])
+def test_cache_leaves_the_last_space_to_the_other_volumes(cluster, options):
+    """The volume of --rm is requested after the clone, and a second one after the first."""
+    cluster.run("tenant", "create", "team", "--quota", "28MiB")
+    volumes = [word for name in "ab" for word in ("--volume", f"{name}:{cluster.make_path(name)}")]
+    job = Job(cluster.use_tenant("team"), "artifact", *options, *volumes)
+    assert job.finish() == (0, True, False)
+    assert "key=deps is an empty local directory" in job.log_path.read_text()
+
+
+def test_output_that_exists_leaves_no_clone(cluster):
+    cluster.create_volume("artifact")
+    assert Job(cluster).finish()[:2] == (EXIT_CODES["already_exists"], False)
+    assert list_volume_names(cluster) == ["artifact"]
+
+
+def test_output_that_has_lost_its_name_publishes_no_cache(cluster):
+    job = Job(cluster).wait_for_start()
+    cluster.create_volume("artifact")
+    assert job.finish() == (EXIT_CODES["already_exists"], False, False)
+    assert cluster.run_json("cache", "list") == []
+    assert list_volume_names(cluster) == ["artifact"]
+
+
+@pytest.mark.timed
+@pytest.mark.long_fault
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_cancellation_during_a_slow_publication_stops_only_the_cache(cluster, is_cancelled):
+    job = Job(cluster).wait_for_start()
+    initial_byte_count = count_reserved_bytes(cluster)
+    with cluster.pause_daemons(get_follower_names(cluster)[-1]):
+        # The publication of the output waits for this creation of its name, which is then aborted.
+        creation, _ = cluster.spawn("volume", "create", "artifact", "--size", VOLUME_BYTES)
+        wait_until(lambda: count_reserved_bytes(cluster) > initial_byte_count, "it was placed")
+        job.process.stdin.close()
+        wait_until(lambda: all(volume["sealed"] for volume in cluster.run_json("volume", "list")),
+                   "the job had sealed its volumes")
+        time.sleep(0.7)
+        if is_cancelled:
+            job.process.send_signal(signal.SIGTERM)
+        assert job.finish() == (0, True, not is_cancelled)
+        creation.wait(60)
+    assert len(cluster.run_json("cache", "list")) == (not is_cancelled)
