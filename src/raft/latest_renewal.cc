@@ -10,15 +10,17 @@ bool is_renewal_of_current_writer(const ReplicaStore& store) {
   return writer_term != WriterTerm{} && writer_term == store.get_volume_state().writer.term;
 }
 
-// Returns the latest renewal of `writer_term` that `store` has, or one with another term.
-StoredRenewal find_previous_renewal(const ReplicaStore& store, WriterTerm writer_term) {
-  if (store.renewal->version.writer_term == writer_term) {
-    return *store.renewal;
-  }
+StoredRenewal get_logged_renewal(const ReplicaStore& store) {
   const VolumeState& state = store.get_volume_state();
   return {{state.writer.term, state.attachment_age},
           state.expiry_time,
           store.apply_state->renewal_time};
+}
+
+// Returns the latest renewal of `writer_term` that `store` has, or one with another term.
+StoredRenewal find_previous_renewal(const ReplicaStore& store, WriterTerm writer_term) {
+  return store.renewal->version.writer_term == writer_term ? *store.renewal
+                                                           : get_logged_renewal(store);
 }
 
 }  // namespace
@@ -38,9 +40,14 @@ GroupTime get_attachment_expiry_time(const ReplicaStore& store) {
 }
 
 Time get_renewal_send_time(const ReplicaStore& store) {
-  const Time logged_time = store.apply_state->renewal_time;
-  return is_renewal_of_current_writer(store) ? std::max(logged_time, store.renewal->send_time)
-                                             : logged_time;
+  const StoredRenewal logged = get_logged_renewal(store);
+  if (!is_renewal_of_current_writer(store)) {
+    return logged.send_time;
+  }
+  // The client has sent the stored renewal no earlier than one with a lower version.
+  return store.renewal->version >= logged.version
+             ? store.renewal->send_time
+             : std::max(logged.send_time, store.renewal->send_time);
 }
 
 bool is_renewed_at(const ReplicaStore& store, WriterTerm writer_term, GroupTime time) {
@@ -48,8 +55,14 @@ bool is_renewed_at(const ReplicaStore& store, WriterTerm writer_term, GroupTime 
          time < store.renewal->expiry_time;
 }
 
-RenewalMessage describe_renewal(const ReplicaStore& store, Time now) {
-  const StoredRenewal& renewal = *store.renewal;
+StoredRenewal get_latest_renewal(const ReplicaStore& store) {
+  const VolumeState& state = store.get_volume_state();
+  return state.awaits_lapse != 0 && state.writer.term > store.renewal->version.writer_term
+             ? get_logged_renewal(store)
+             : *store.renewal;
+}
+
+RenewalMessage describe_renewal(const StoredRenewal& renewal, Time now) {
   if (renewal.version.writer_term == WriterTerm{}) {
     return {};
   }
@@ -79,9 +92,12 @@ void store_renewal(ReplicaStore& store, const RenewalMessage& renewal, Time now,
     merged.send_time = bound_renewal_time(
         merged.send_time, client_interval,
         Time(estimate.time_since_epoch() - store.hard_state->time_offset), arrival_time);
-    // The previous bound can be seconds late, for example if a restarted copy source reported it.
-    merged.send_time = std::min(merged.send_time, now - reportable_age);
     merged.version = renewal.version;
+  }
+  // This replica's bound can be seconds late, for example if it was paused while the renewal or the
+  // grant arrived. The sender has a bound of the same event, and the earlier of two bounds is one.
+  if (renewal.version == merged.version) {
+    merged.send_time = std::min(merged.send_time, now - reportable_age);
   }
   if (merged != *store.renewal) {
     // A renewal can precede the group's kFeatureLevel entry here, and release 0.3.0 would forget

@@ -25,8 +25,11 @@ Time get_renewal_send_time(const ReplicaStore& store);
 // Returns whether the stored renewal is one of `writer_term`, and lasts beyond `time`.
 bool is_renewed_at(const ReplicaStore& store, WriterTerm writer_term, GroupTime time);
 
-// Returns the stored renewal, for another replica's store_renewal().
-RenewalMessage describe_renewal(const ReplicaStore& store, Time now);
+// Returns the stored renewal, or the grant of an attachment that has had no renewal round yet.
+StoredRenewal get_latest_renewal(const ReplicaStore& store);
+
+// Returns the message for another replica's store_renewal().
+RenewalMessage describe_renewal(const StoredRenewal& renewal, Time now);
 
 // Merges `renewal`, which has arrived at `now`, into the stored one, and commits. Unlike
 // renewal.age, `reportable_age` includes no jump of the sender's clock.

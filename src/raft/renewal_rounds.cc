@@ -5,8 +5,9 @@
 namespace ramvol {
 
 void send_renewal(const RaftState& state, const Member& receiver, RaftMessage message) {
-  message.set_body(describe_renewal(state.store, state.context.runtime.get_time()));
-  const Duration reportable_age = state.context.get_reportable_age(state.store.renewal->send_time);
+  const StoredRenewal renewal = get_latest_renewal(state.store);
+  message.set_body(describe_renewal(renewal, state.context.runtime.get_time()));
+  const Duration reportable_age = state.context.get_reportable_age(renewal.send_time);
   state.send_message(receiver, message, get_record_bytes(reportable_age));
 }
 

@@ -87,8 +87,6 @@ def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
     assert duration < FAILOVER_SECONDS
 
 
-@mark_known_issue("a follower dates a grant from the end of its own pause",
-                  failure="max(durations) < FAILOVER_SECONDS")
 def test_takeover_under_a_resumed_follower_ends_within_10_s(start_cluster):
     cluster = start_cluster(4)
     names = [

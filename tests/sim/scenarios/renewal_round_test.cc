@@ -213,6 +213,22 @@ TEST_F(RenewalRound, DelaysASuccessorAlthoughTheClockOfACopySourceJumps) {
   expect_successor_at(deadline);
 }
 
+// The grant waits in the paused follower's socket, and the writer never renews.
+TEST_F(RenewalRound, AdmitsASuccessorOnTimeAtAFollowerThatWasPausedDuringTheGrant) {
+  ASSERT_OK(writer.release_attachment());
+  node_b.pause_host();
+  const SimulatedTime deadline = cluster.get_time() + kAttachmentDuration;
+  cluster.attach_writer(volume_id).value().get_client().pause_host();
+  cluster.advance_time(6s);
+  node_b.resume_host();
+  cluster.advance_time(500ms);
+  transfer_leadership(ReplicaId{2});
+  cluster.advance_time(500ms);
+  ASSERT_EQ(&cluster.get_leader(volume_id), &node_b);
+
+  expect_successor_at(deadline);
+}
+
 // The restarted source cannot vouch for the age of the grant, but it can for the last renewal's.
 TEST_F(RenewalRound, AdmitsASuccessorOnTimeAtANewReplicaAfterRestarts) {
   cluster.advance_time(8s);
