@@ -70,6 +70,9 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   }
 
   [[nodiscard]] const DataPlaneCounters& get_counters() const override { return context_.counters; }
+  [[nodiscard]] NodeDelay get_node_delay() const override {
+    return context_.raft.delay_meter.get_delay();
+  }
 
   [[nodiscard]] std::size_t get_unused_offset() const override {
     return segment_->get_header().allocator.first_unused_page * kPageSize;

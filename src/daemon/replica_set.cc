@@ -285,8 +285,9 @@ void ReplicaSet::update_dormancy(Slot& slot) {
 // All groups send their heartbeats in the same poll, so each peer gets them in one write.
 void ReplicaSet::tick_replicas(Time now, bool is_heartbeat_due) {
   const Tuning& tuning = context_.raft.tuning;
-  context_.raft.starvation_detector.record_tick(now - tick_time_, tuning.tick_interval);
+  context_.raft.delay_meter.record_tick(now - tick_time_);
   if (is_heartbeat_due) {
+    context_.raft.delay_meter.finish_sample(context_.raft.peers.measure_queueing_delay());
     scrub_pages(tuning.heartbeat_interval);
     exchange_node_heartbeats();
   }

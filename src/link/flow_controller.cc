@@ -1,6 +1,8 @@
 #include "link/flow_controller.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "base/coverage.h"
 #include "link/delay_window.h"
@@ -426,6 +428,30 @@ bool FlowController::is_backlog_moving(ConnectionId connection_id, Duration max_
   const Time transfer_time =
       awaits_turn ? std::max(peer->transfer_time, remote_transfer_time_) : peer->transfer_time;
   return runtime_.get_time() - transfer_time < std::min(max_age, tuning_.max_turn_interval);
+}
+
+Duration FlowController::measure_queueing_delay(
+    std::span<const ConnectionId> connection_ids) const {
+  const Time now = runtime_.get_time();
+  std::map<IpAddress, Duration> machine_delays;
+  for (const ConnectionId connection_id : connection_ids) {
+    const Peer* peer = find_peer(connection_id);
+    if (peer != nullptr && !peer->is_local && peer->pong_time != Time{} &&
+        now - peer->pong_time < 1s) {
+      const Duration ping_age = now - std::min(peer->ping_time, now);
+      Duration& delay = machine_delays[peer->machine_ip];
+      delay =
+          std::max(delay, std::max(peer->round_trip_time, ping_age) - peer->min_round_trip_time);
+    }
+  }
+  if (machine_delays.size() < 2) {
+    return {};
+  }
+  const auto values = std::views::values(machine_delays);
+  std::vector<Duration> delays(values.begin(), values.end());
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  std::ranges::nth_element(delays, median);
+  return *median;
 }
 
 FlowController::State FlowController::get_state(ConnectionId connection_id) const {

@@ -79,6 +79,10 @@ class FlowController {
     std::uint64_t in_flight_bytes = 0;  // Of the payloads that are sent, and not acknowledged.
   };
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
+  // Returns the lower median of the queueing delays to the other machines that have answered a ping
+  // on one of these connections in the last second, or zero for fewer than two. Only this machine
+  // can delay most of them.
+  [[nodiscard]] Duration measure_queueing_delay(std::span<const ConnectionId> connection_ids) const;
   // Returns whether payloads wait in either direction, and their queue has moved within
   // max_turn_interval and within `max_age`.
   [[nodiscard]] bool is_backlog_moving(ConnectionId connection_id,

@@ -130,6 +130,15 @@ bool LinkTable::has_failed(Incarnation node) const {
   return link != nullptr && link->backoff.has_failure();
 }
 
+Duration LinkTable::measure_queueing_delay() const {
+  std::vector<ConnectionId> connection_ids;
+  connection_ids.reserve(links_.size());
+  for (const auto& [node, link] : links_) {
+    connection_ids.push_back(link.connection_id);
+  }
+  return flow_.measure_queueing_delay(connection_ids);
+}
+
 bool LinkTable::should_connect(const Link& link) {
   return link.connection_id == kNoConnection && !link.is_gone && link.path.node_address.port != 0 &&
          link.idle_scan_count <= link_tuning::kMaxReconnectScans;

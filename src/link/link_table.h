@@ -86,6 +86,9 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether the last connection or attempt has failed, and none has opened since.
   [[nodiscard]] bool has_failed(Incarnation node) const;
 
+  // See FlowController. It covers the data connections of all links.
+  [[nodiscard]] Duration measure_queueing_delay() const;
+
   // Returns whether a padded probe of the link's path has taken as long as a retransmission. Each
   // probe costs a connection, and the calls start about two in a second.
   bool probe_packet_loss(Incarnation node);

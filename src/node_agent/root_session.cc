@@ -549,6 +549,8 @@ void RootSession::run_scan() {
     unanswered_scan_count_ = std::max(unanswered_scan_count_, 1U);
     report.set_is_heartbeat(true);
     report.set_node_time_ns(now.time_since_epoch().count());
+    report.set_median_delay_ms(host_.get_node_delay().median / 1ms);
+    report.set_upper_quartile_delay_ms(host_.get_node_delay().upper_quartile / 1ms);
     add_lease_grant(report);
     *report.mutable_counters() = encode_counters(host_.get_counters());
   }

@@ -228,6 +228,7 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   const ReplicaStore& store = state_.store;
   RaftMessage response = state_.create_message(RaftMessageType::kAppendResponse, leader_);
   body.floor_index = store.copy_state->floor_index;
+  body.node_delay = state_.context.delay_meter.get_delay().upper_quartile;
   response.set_body(body);
   response.read_round = leader_round_;
   response.copied_page_count = copied_page_count_;
@@ -238,7 +239,6 @@ void Follower::send_response(Body body, std::uint16_t flags) const {
   response.flags |= state_.has_ttl_left() ? RaftMessage::kHasTtlLeft : 0;
   response.flags |=
       count_leader_restarts() >= kMinCrashLoopRestarts ? RaftMessage::kHasSeenCrashLoop : 0;
-  response.flags |= state_.context.starvation_detector.is_slow() ? RaftMessage::kIsSlow : 0;
   state_.send_message(leader_, response);
 }
 

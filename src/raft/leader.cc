@@ -281,10 +281,8 @@ void Leader::tick(bool is_heartbeat_due) {
   transfer_.check_timeout();
   if (stall_detector_.check_stall()) {
     transfer_.resign_leadership();
-  } else if (context.starvation_detector.is_starved() &&
-             !is_root_volume(state_.store.identity->volume_id)) {
-    // The load of a root leader would move with it, and its successor must rebuild every session.
-    transfer_.transfer_to_fast_voter();
+  } else {
+    transfer_.transfer_if_slow();
   }
   if (replicators_.has_quorum([&](const Replicator& replicator) {
         return replicator.get_progress().is_responsive(context);

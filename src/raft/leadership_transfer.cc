@@ -1,5 +1,7 @@
 #include "raft/leadership_transfer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/coverage.h"
 
 namespace ramvol {
@@ -44,7 +46,7 @@ void LeadershipTransfer::follow_writer(ReplicaId successor_id) {
   const RaftContext& context = state_.context;
   const auto prevents_transfer = [&](const Progress& progress) {
     return progress.member.replica_id == successor_id
-               ? progress.is_slow
+               ? is_much_slower(progress.node_delay, context.delay_meter.get_delay().upper_quartile)
                : progress.is_advancing(context) &&
                      progress.get_lag_pages(state_.store.log) > context.tuning.min_retained_pages;
   };
@@ -82,20 +84,42 @@ void LeadershipTransfer::resign_leadership() {
   }
 }
 
-void LeadershipTransfer::transfer_to_fast_voter() {
-  if (is_running() || state_.context.get_running_time() < state_.min_resignation_time) {
+void LeadershipTransfer::transfer_if_slow() {
+  RaftContext& context = state_.context;
+  const Duration delay = context.delay_meter.get_delay().median;
+  if (delay < kMinSlowNodeDelay || is_running()) {
     return;
   }
+  const Duration now = context.get_running_time();
+  if (now < state_.min_resignation_time) {  // The load has made two leaders slow.
+    state_.min_resignation_time = now + RaftState::kMinResignationInterval;
+    return;
+  }
+  absl::InlinedVector<ReplicaId, 4> candidate_ids;
+  int faster_margin = 0;
   for (const Replicator& replicator : replicators_) {
     const Progress& progress = replicator.get_progress();
-    if (!progress.is_slow && (progress.member.flags & Member::kTarget) != 0 &&
+    if (!progress.member.is_voter() || !progress.is_current(state_)) {
+      continue;
+    }
+    const bool is_faster = is_much_slower(delay, progress.node_delay);
+    faster_margin += is_faster ? 1 : -1;
+    if (is_faster && (progress.member.flags & Member::kTarget) != 0 &&
         !progress.is_far_behind(state_)) {
-      start_transfer(progress.member.replica_id);
+      candidate_ids.push_back(progress.member.replica_id);
     }
   }
+  // One idle voter of the root group is no evidence that its leader is slower than the fleet.
+  if (candidate_ids.empty() || faster_margin < 0) {
+    return;
+  }
+  // The fastest voter would get all leaderships of this node.
+  start_transfer(candidate_ids[context.runtime.generate_random() % candidate_ids.size()]);
   if (is_running()) {
-    mark_rare_branch("raft.starved_leader_transfers");
+    mark_rare_branch("raft.slow_leader_transfers");
     is_resignation_ = true;
+    // The request can be late, and an entry that overtakes it would make the campaign fail.
+    deadline_ = now + context.tuning.election_timeout;
   }
 }
 

@@ -26,9 +26,10 @@ class LeadershipTransfer {
   // kMinResignationInterval.
   void resign_leadership();
 
-  // For a leader that lacks CPU time: starts a transfer to a voter that does not. Does nothing soon
-  // after the previous leader has resigned, since the load then moves with the leadership.
-  void transfer_to_fast_voter();
+  // Starts a transfer if this node is_much_slower() than at least half of the current voters. After
+  // the previous leader has resigned, it does so only once this node has not been slow for
+  // kMinResignationInterval, since the load may move with the leadership.
+  void transfer_if_slow();
 
   void record_restart();
   void check_timeout();

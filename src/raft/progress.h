@@ -23,7 +23,7 @@ struct Progress {
   bool has_time_gap = false;
   bool has_ttl_left = false;
   bool has_seen_crash_loop = false;
-  bool is_slow = false;
+  Duration node_delay{};  // NodeDelay::upper_quartile.
   LogIndex match_index = 0;
   LogIndex applicable_index = 0;  // The highest match_index that was not that of a copy log.
   std::uint64_t acknowledged_round = 0;

@@ -9,9 +9,9 @@
 #include "base/tuning.h"
 #include "link/link_table.h"
 #include "raft/backlog_gate.h"
+#include "raft/delay_meter.h"
 #include "raft/hedge_delay.h"
 #include "raft/node_heartbeats.h"
-#include "raft/starvation_detector.h"
 
 namespace ramvol {
 
@@ -34,7 +34,7 @@ struct RaftContext {
   std::optional<Member> heartbeat_sender;
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   BacklogGate backlog_gate;
-  StarvationDetector starvation_detector;
+  DelayMeter delay_meter;
   NodeHeartbeats node_heartbeats{runtime, peers, tuning};
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 

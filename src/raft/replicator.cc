@@ -78,7 +78,7 @@ std::optional<LogIndex> Replicator::handle_response(const RaftMessage& message) 
   progress_.has_time_gap = message.has_flag(RaftMessage::kHasTimeGap);
   progress_.has_ttl_left = message.has_flag(RaftMessage::kHasTtlLeft);
   progress_.has_seen_crash_loop = message.has_flag(RaftMessage::kHasSeenCrashLoop);
-  progress_.is_slow = message.has_flag(RaftMessage::kIsSlow);
+  progress_.node_delay = get_node_delay(message);
   progress_.acknowledged_round = std::max(progress_.acknowledged_round, message.read_round);
   if (message.has_flag(RaftMessage::kIsCopying)) {
     handle_copy_report(message.get_body<CopyReport>(), message.copied_page_count);

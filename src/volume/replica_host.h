@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/node_delay.h"
 #include "ramvol/volume_io.h"
 #include "volume/counters.h"
 #include "wire/configuration.h"
@@ -98,6 +99,7 @@ class ReplicaHost {
 
   [[nodiscard]] virtual SegmentUsage get_segment_usage() const = 0;
   [[nodiscard]] virtual const DataPlaneCounters& get_counters() const = 0;
+  [[nodiscard]] virtual NodeDelay get_node_delay() const = 0;
 
   // Marks the segment for good.
   virtual void store_feature_level(std::uint32_t feature_level) = 0;

@@ -74,23 +74,25 @@ struct Append {
   LogIndex base_index = 0;  // The start of the leader's log.
 };
 
-// The three responses to an append. Each has the follower's copy floor.
+// The three responses to an append. Each has the follower's copy floor, and its node's
+// NodeDelay::upper_quartile, which release 0.4.0 ignores and sends as zero.
 struct AppendMatch {
   LogIndex match_index = 0;
-  std::uint64_t reserved = 0;
+  Duration node_delay{};
   LogIndex floor_index = 0;
   std::uint64_t padding = 0;
 };
 
 struct AppendRejection {
   LogIndex probe_index = 0;  // The next entry to compare.
-  std::uint64_t reserved = 0;
+  Duration node_delay{};
   LogIndex floor_index = 0;
   LogIndex rejected_index = 0;
 };
 
 struct CopyReport {
-  std::array<std::uint64_t, 2> reserved{};
+  std::uint64_t reserved = 0;
+  Duration node_delay{};
   LogIndex floor_index = 0;
   LogIndex pass_base_index = 0;  // Of the running pass.
 };
@@ -134,8 +136,6 @@ struct RaftMessage {
   // In an append response: the leader's daemon keeps restarting.
   static constexpr std::uint16_t kHasSeenCrashLoop = 1 << 14;
   static constexpr std::uint16_t kIsResignation = 1 << 15;  // A kTimeoutNow of a stalled leader.
-  // In an append response: see StarvationDetector::is_slow(). Release 0.4.0 ignores it.
-  static constexpr std::uint16_t kIsSlow = kIsResignation;
 
   VolumeId volume_id{};
   ReplicaId sender_id{};
@@ -161,6 +161,12 @@ inline LogIndex get_floor_index(const RaftMessage& append_response) {
   static_assert(offsetof(AppendMatch, floor_index) == offsetof(AppendRejection, floor_index) &&
                 offsetof(AppendMatch, floor_index) == offsetof(CopyReport, floor_index));
   return append_response.get_body<AppendMatch>().floor_index;
+}
+
+inline Duration get_node_delay(const RaftMessage& append_response) {
+  static_assert(offsetof(AppendMatch, node_delay) == offsetof(AppendRejection, node_delay) &&
+                offsetof(AppendMatch, node_delay) == offsetof(CopyReport, node_delay));
+  return append_response.get_body<AppendMatch>().node_delay;
 }
 
 // One of the consecutive entries of an append. Followed by its body. The frame's payload is that of

@@ -1,6 +1,7 @@
 """An open loop above the rate of one node's link. It is slowed down, and hides no outage."""
 
 import json
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +16,14 @@ MIX_MEAN_BYTES = 184 * 1024
 
 
 def count_elections(cluster):
-    return sum(volume["raft_term"] - 1 for volume in cluster.run_json("volume", "list"))
+    """Leave out the first handover of each volume."""
+    volumes = cluster.run_json("volume", "list")
+    text = "".join((cluster.directory / f"{name}.log").read_text() for name in cluster.anchors)
+    handed_over_ids = set(re.findall(r"volume_id=(\d+) \S+ campaigns by transfer", text))
+    return sum(
+        volume["raft_term"] - 1 - (str(volume["volume_id"]) in handed_over_ids)
+        for volume in volumes
+    )
 
 
 # The limited node leads every volume. Each thread of the load is a client with its own connections.

@@ -17,12 +17,6 @@ def test_job_behind_a_long_backlog():
     run_disabled_test("sim_test", "RootBacklog.DISABLED_FailsNoJobThatWaitsForOverAMinute")
 
 
-@pytest.mark.long_fault
-@mark_known_issue("the root leader does not hand over", failure="late or failed jobs")
-def test_jobs_beside_a_root_leader_on_a_very_slow_link():
-    run_disabled_test("sim_test", "Small/RootOnVerySlowLink.DISABLED_FailsNoJobOfAnotherMachine/0")
-
-
 @pytest.mark.timeout(300)
 def test_burst_of_jobs_on_a_starved_root_leader(start_cluster, is_full_size, request):
     if not is_full_size:

@@ -34,6 +34,21 @@ bool has_failed_node(const PlacedReplica& replica) {
   return !replica.observation && !replica.node->is_available();
 }
 
+// The leader and a majority suffice if the last node is up, and either it is slow or the root is
+// busy. That node still gets its creation, also in a later session.
+bool has_enough_replicas(const Volume& volume, bool is_root_busy, Time now) {
+  const auto is_awaited = [&](const PlacedReplica& replica) {
+    const Node& node = *replica.node;
+    return replica.is_destroyed() ||
+           (!replica.observation &&
+            (!node.is_connected() || (!is_root_busy && now >= node.slow_end_time)));
+  };
+  return has_observation(volume.replicas.front()) &&
+         std::ranges::count_if(volume.replicas, has_observation) >
+             std::ssize(volume.replicas) / 2 &&
+         std::ranges::none_of(volume.replicas, is_awaited);
+}
+
 // These checks apply only to a new volume, and so neither to a retry nor to `accepts_existing`.
 Result<void> check_new_volume(ClusterState& state, const control::CreateVolumeRequest& request,
                               Time now) {
@@ -162,12 +177,11 @@ void VolumeCreator::advance_all_creations() {
 }
 
 void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
-  if (std::ranges::all_of(volume.replicas, has_observation) &&
-      std::ranges::none_of(volume.replicas, &PlacedReplica::is_destroyed)) {
+  const Time now = context_.runtime.get_time();
+  if (has_enough_replicas(volume, context_.is_busy(), now)) {
     state_.update_volume(volume, [&] { volume.phase = control::PHASE_ACTIVE; });
     return;
   }
-  const Time now = context_.runtime.get_time();
   clock_.advance(now);
   // Until one node has answered, the delay is more likely here than there. And where the first
   // answer is slow, so are the others.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "base/node_delay.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/peer_survey.h"
 
@@ -12,6 +13,7 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kMinCheckDelay = 10ms;
+constexpr std::int64_t kMaxStepDivisor = 32;
 
 }  // namespace
 
@@ -81,6 +83,24 @@ bool Membership::confirm_death(Node& node) {
   start_peer_survey(context_, node, decode_record<Address>(view_.leader_address()));
   return silence >= context_.tuning.dead_timeout &&
          node.failed_peer_probe_count >= kSurveyedPeerCount;
+}
+
+void Membership::record_delay(Node& node, const control::NodeReport& heartbeat) {
+  // The estimate follows a change of the whole fleet within about one heartbeat of each node.
+  const Duration max_step = std::max(typical_delay_, kMinSlowNodeDelay) /
+                            std::min<std::int64_t>(std::ssize(sessions_), kMaxStepDivisor);
+  typical_delay_ += std::clamp<Duration>(heartbeat.upper_quartile_delay_ms() * 1ms - typical_delay_,
+                                         -max_step, max_step);
+  if (!is_much_slower(heartbeat.median_delay_ms() * 1ms, typical_delay_)) {
+    return;
+  }
+  mark_rare_branch("root.avoid_slow_node");
+  const Time now = context_.runtime.get_time();
+  if (now >= node.backlog_end_time) {
+    spdlog::warn("node={} is slow, so new volumes avoid it: delay={}ms typical_delay={}ms",
+                 node.get_name(), heartbeat.median_delay_ms(), typical_delay_ / 1ms);
+  }
+  node.backlog_end_time = node.slow_end_time = now + context_.tuning.slow_node_duration;
 }
 
 void Membership::record_peer_result(const control::PeerProbeResult& result) {

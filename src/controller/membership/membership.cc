@@ -120,6 +120,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
   report_observer(*node, report, is_first_report, answer);
   if (report.is_heartbeat()) {
     const Time now = context_.runtime.get_time();
+    record_delay(*node, report);
     answer.set_is_leader_overloaded(context_.overload.is_overloaded(now) &&
                                     now - ControlTuning::kMaxAnswerInterval < context_.answer_time);
     context_.commands.send_deferred_commands(connection_id);

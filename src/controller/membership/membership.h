@@ -87,6 +87,7 @@ class Membership {
   void schedule_check(Node& node, Duration delay);
   void check_node(Node& node);
   [[nodiscard]] bool confirm_death(Node& node);
+  void record_delay(Node& node, const control::NodeReport& heartbeat);
   void record_peer_result(const control::PeerProbeResult& result);
   void expedite_session(Node& node);
   bool invite_node(Node& node);
@@ -107,6 +108,7 @@ class Membership {
   control::ClusterView view_;
   std::uint64_t view_version_ = 0;
   std::uint64_t refresh_count_ = 0;
+  Duration typical_delay_{};  // A running median of all nodes' NodeDelay::upper_quartile.
 };
 
 }  // namespace ramvol

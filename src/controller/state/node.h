@@ -57,7 +57,8 @@ struct Node {
   // It has just joined. After a recovery of the root, it may have replicas that no record has.
   bool is_joining = false;
   Time slow_end_time{};  // It was late in a creation. Until then, placements prefer other nodes.
-  // It leads the root group, and has had a backlog of handshakes. Until then it leads no volume.
+  // It is much slower than the typical node, or leads the root group and has had a backlog of
+  // handshakes. Until then it leads no new volume.
   Time backlog_end_time{};
   Time placement_backoff_time{};  // It has failed to create a replica, and gets none until then.
 

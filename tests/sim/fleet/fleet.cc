@@ -227,8 +227,14 @@ void Fleet::report_group_changes() {
     return static_cast<double>(get_value(positions.at(volume_id).raft_term) -
                                get_value(start_positions_.at(volume_id).raft_term));
   };
-  report.set_figure("root_election_count", count_elections(kRootId));
+  const auto count_handovers = [&](VolumeId volume_id) {
+    return static_cast<double>(handovers ? handovers->get_count(volume_id) : 0);
+  };
+  report.set_figure("root_handover_count", count_handovers(kRootId));
+  report.set_figure("root_election_count", count_elections(kRootId) - count_handovers(kRootId));
   for (const Job& job : load.get_jobs()) {
+    const double handover_count = job.impact != Impact::kNone ? count_handovers(job.volume_id) : 0;
+    report.figures["affected_handover_count"] += handover_count;
     const bool is_rebuilt = positions.at(job.volume_id).configuration_version !=
                             start_positions_.at(job.volume_id).configuration_version;
     double& max_election_count = report.figures["max_elections_of_one_volume"];
@@ -237,7 +243,8 @@ void Fleet::report_group_changes() {
       const std::string prefix = is_affected ? "affected" : "unaffected";
       const double weight = (job.impact != Impact::kNone) == is_affected ? 1 : 0;
       report.figures[prefix + "_volume_count"] += weight;
-      report.figures[prefix + "_election_count"] += weight * count_elections(job.volume_id);
+      report.figures[prefix + "_election_count"] +=
+          weight * (count_elections(job.volume_id) - handover_count);
       report.figures[prefix + "_rebuild_count"] += is_rebuilt ? weight : 0;
     }
   }

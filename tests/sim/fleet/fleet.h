@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/cluster/handovers.h"
 #include "sim/fleet/job_load.h"
 #include "sim/fleet/traffic_meter.h"
 #include "sim/fleet/unstored_pages.h"
@@ -68,6 +69,8 @@ class Fleet {
   SimulatedCluster cluster;
   JobLoad load{cluster, options};
   FleetReport report;
+  // If set, the handovers of the root group and of affected volumes do not count as elections.
+  std::optional<HandoverCounter> handovers;
 
  private:
   struct GroupPosition {

@@ -48,6 +48,7 @@ void run_with_capped_link(Fleet& fleet, SimulatedNode& node,
   MachineLink& link = *node.machine_link;
   const double cap = kCapShare * take_link_rate(link, kLoadMeasurementTime);
   link.set_rate(cap);
+  fleet.handovers.emplace();
   const Duration duration = fleet.options.link_fault_duration;
   fleet.cluster.get_scheduler().schedule_after(duration, [&, cap, duration, capped_start] {
     report.set_figure("cap_mb_per_second", cap / 1e6);

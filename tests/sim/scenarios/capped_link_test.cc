@@ -1,10 +1,12 @@
 // R7 at a small scale: one machine's link is capped to a quarter of what its load needs. That
-// causes no election, expiry or error, the link stays used, and other volumes keep their latency.
+// causes no election by timeout, expiry or error, the link stays used, and other volumes keep their
+// latency.
 #include <fmt/ranges.h>
 
 #include <deque>
 
 #include "sim/check/payload_pool.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -33,6 +35,7 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
     VolumeId volume_id;
     Attachment writer;
     bool is_capped;
+    bool has_capped_leader;
     bool is_reading;
     std::uint64_t max_operation_bytes;
     int open_count = 0;
@@ -85,7 +88,8 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
         {.data_client = {.read_cache_bytes = 0}, .max_operation_duration = 2 * kCapDuration});
     client.machine_link = &links[machines[3]];
     jobs.push_back({volume_id, client.start_attach(volume_id, true).wait_for_result().value(),
-                    role.has_value(), role == CappedRole::kReaders, max_operation_bytes});
+                    role.has_value(), machines[0] == 0, role == CappedRole::kReaders,
+                    max_operation_bytes});
   }
 
   // An open loop, with a limit on the open operations.
@@ -145,10 +149,12 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
             other_latencies.at(other_latencies.size() * 99 / 100)};
   }
 
+  // Each volume that the capped machine leads may be handed over once.
   [[nodiscard]] std::uint64_t count_elections() {
     std::uint64_t election_count = 0;
     for (const Job& job : jobs) {
-      election_count += get_value(cluster.get_raft_term(job.volume_id)) - 1;
+      election_count += get_value(cluster.get_raft_term(job.volume_id)) - 1 -
+                        (job.has_capped_leader && handovers.get_count(job.volume_id) > 0 ? 1 : 0);
     }
     return election_count;
   }
@@ -160,6 +166,7 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
                             .segment_bytes = 1 * kGiB,
                             .network = {.min_latency = 500us, .max_latency = 700us},
                             .checks_every_step = false}};
+  HandoverCounter handovers;
   Random random{seed};
   std::deque<Job> jobs;
   std::map<std::string, int> error_counts;

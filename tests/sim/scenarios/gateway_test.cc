@@ -1,6 +1,7 @@
 // Root requests that go through the node on their client's machine, and the faults of that node.
 #include <set>
 
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/root_new_nodes.h"
 #include "sim/scenarios/tenant_scenario.h"
 
@@ -136,6 +137,7 @@ TEST_F(Gateways, ReportARootWithoutAMajorityAsNoQuorum) {
 TEST_F(Gateways, BlameTheLeaderForARequestThatOnlyItHasNotAnswered) {
   const Caller job = add_local_client();
   network.set_latency(50ms);
+  report_followers_as_slow(network);
   filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
     return &destination == &leader && envelope.request().has_find_volume_name()
                ? FrameAction::kDrop

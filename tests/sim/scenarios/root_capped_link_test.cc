@@ -6,6 +6,7 @@
 
 #include "control/encoding.h"
 #include "sim/check/payload_pool.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/assertions.h"
 #include "sim/scenarios/root_new_nodes.h"
 
@@ -112,6 +113,7 @@ class RootCappedLink : public testing::TestWithParam<BurstSize> {
   std::vector<MachineLink> links{size.machine_count};
   NewNodes fleet{size.machine_count * size.nodes_per_machine, seed, size.machine_count, 4 * kGiB};
   SimulatedCluster& cluster = fleet.cluster;
+  HandoverCounter handovers;
   Random random{seed};
   std::vector<std::shared_ptr<VolumeIo>> writers;
   std::size_t open_count = 0;
@@ -121,7 +123,7 @@ class RootCappedLink : public testing::TestWithParam<BurstSize> {
 class RootOnVerySlowLink : public RootCappedLink {};
 
 // Only the leader's link is slow, so any other voter could serve these jobs at once.
-TEST_P(RootOnVerySlowLink, DISABLED_FailsNoJobOfAnotherMachine) {
+TEST_P(RootOnVerySlowLink, FailsNoJobOfAnotherMachine) {
   ASSERT_OK(fleet.init_cluster());
   for (std::size_t index = 0; index < size.nodes_per_machine; ++index) {
     start_writer(fleet.nodes[index], 1 + index % (size.machine_count - 1));
@@ -143,6 +145,7 @@ TEST_P(RootOnVerySlowLink, DISABLED_FailsNoJobOfAnotherMachine) {
   std::erase_if(error_counts, [](const auto& entry) { return entry.first.starts_with("write"); });
   EXPECT_TRUE(open_count == 0 && error_counts.empty())
       << fmt::format("late or failed jobs: open_count={} errors={}", open_count, error_counts);
+  EXPECT_EQ(handovers.get_count(get_root_volume_id(1)), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, RootOnVerySlowLink,
@@ -187,7 +190,8 @@ TEST_P(RootCappedLink, FailsNoCreationAndKillsNoNode) {
   EXPECT_EQ(open_count, 0);
   EXPECT_TRUE(error_counts.empty());
   EXPECT_EQ(dead_node_count, 0);
-  EXPECT_EQ(get_status().root().raft_term(), 1);
+  EXPECT_LE(handovers.get_count(get_root_volume_id(1)), 1);
+  EXPECT_EQ(get_status().root().raft_term(), 1 + handovers.get_count(get_root_volume_id(1)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, RootCappedLink,

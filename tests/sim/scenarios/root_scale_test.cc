@@ -6,6 +6,7 @@
 #include <map>
 
 #include "control/encoding.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/assertions.h"
 #include "sim/scenarios/root_new_nodes.h"
 #include "sim/scenarios/root_scenario.h"
@@ -164,6 +165,7 @@ TEST_F(RootOverloadTest, ABurstWaitsBeyondItsTimeoutAndAnotherClientPassesIt) {
   for (const SimulatedNode& node : fleet->nodes) {
     cluster.get_network().set_link_rate(*leader, node, 50e3);
   }
+  report_followers_as_slow(cluster.get_network());
   std::size_t registration_count = 0;
   cluster.get_network().set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
     const std::optional<control::Envelope> envelope = parse_envelope(frame);

@@ -1,6 +1,7 @@
 // Many attachments offer more than the link of their leader carries. They are slowed down, with no
-// expiry, election or error.
+// expiry, election by timeout or error.
 #include "sim/check/payload_pool.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -45,7 +46,9 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
     EXPECT_LE(cluster.get_time() - start_time, max_duration);
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
       EXPECT_OK(writers[index].release_attachment());
-      EXPECT_EQ(cluster.get_raft_term(volume_ids[index]), RaftTerm{1});
+      const std::uint64_t handover_count = handovers.get_count(volume_ids[index]);
+      EXPECT_LE(handover_count, 1);
+      EXPECT_EQ(cluster.get_raft_term(volume_ids[index]), RaftTerm{1 + handover_count});
     }
   }
 
@@ -53,6 +56,7 @@ class SaturatedLink : public testing::TestWithParam<std::size_t> {
       {.segment_bytes = 2 * kGiB,
        .network = {.host_bytes_per_second = kLinkBytesPerSecond, .has_fair_host_queues = true},
        .checks_every_step = false}};
+  HandoverCounter handovers;
   std::vector<VolumeId> volume_ids;
   std::vector<Attachment> writers;
 };

@@ -1,4 +1,5 @@
 // Large writes on slow links cause no election, no expiry and no error, and starve no other volume.
+#include "sim/cluster/handovers.h"
 #include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/client_messages.h"
@@ -24,10 +25,13 @@ TEST(SlowLinks, CarryPipelinedLargeWritesWithoutAnElectionOrExpiry) {
   GroupScenario scenario(
       {.segment_bytes = kLargeSegmentBytes, .network = {.bytes_per_second = kSlowBytesPerSecond}},
       {.size_bytes = 4 * kMiB});
+  const HandoverCounter handovers;
   for (const auto& write : start_large_writes(scenario.writer, 8)) {
     ASSERT_OK(write.wait_for_result(10s));
   }
-  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1});
+  const std::uint64_t handover_count = handovers.get_count(scenario.volume_id);
+  EXPECT_LE(handover_count, 1);
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.volume_id), RaftTerm{1 + handover_count});
   EXPECT_EQ(scenario.read_text(4), "hhhh");
 }
 

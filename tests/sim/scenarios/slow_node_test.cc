@@ -1,0 +1,148 @@
+// One node is much slower than the others, or all are slow: who leads, and who gets new replicas.
+#include "sim/cluster/handovers.h"
+#include "sim/runtime/rare_branches.h"
+#include "sim/scenarios/root_scenario.h"
+
+namespace ramvol::sim {
+namespace {
+
+// Its heartbeats are in time, so no follower campaigns.
+constexpr CpuCosts kStarvedCosts{.step = 120ms};
+
+class SlowNode : public testing::Test, protected RootScenario {
+ protected:
+  explicit SlowNode(std::size_t node_count = 7) : RootScenario({.node_count = node_count}) {}
+  ~SlowNode() override { set_all_costs({}); }
+
+  void set_all_costs(const CpuCosts& costs) {
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      node.cpu_costs = costs;
+    }
+  }
+
+  // Returns a node that does not lead the root group, once the root knows that it is slow.
+  SimulatedNode& starve_root_follower() {
+    SimulatedNode& node = *get_voters(get_root_id()).back();
+    node.cpu_costs = kStarvedCosts;
+    cluster.advance_time(5s);
+    return node;
+  }
+
+  HandoverCounter handovers;
+};
+
+TEST_F(SlowNode, HandsOverTheRootGroupAndItsVolumes) {
+  start_load(14);
+  SimulatedNode& node = cluster.get_leader(get_root_id());
+  const RaftTerm root_term = cluster.get_raft_term(get_root_id());
+
+  node.cpu_costs = kStarvedCosts;
+  cluster.advance_time(5s);
+
+  EXPECT_NE(&cluster.get_leader(get_root_id()), &node);
+  EXPECT_EQ(cluster.get_raft_term(get_root_id()), get_next(root_term));
+  for (const LoadedVolume& volume : volumes) {
+    EXPECT_NE(&cluster.get_leader(volume.volume_id), &node);
+    EXPECT_EQ(cluster.get_raft_term(volume.volume_id),
+              RaftTerm{1 + handovers.get_count(volume.volume_id)});
+  }
+  EXPECT_TRUE(check_load());
+}
+
+TEST_F(SlowNode, KeepsTheRootGroupIfItsLoadHasAlsoSlowedThePreviousLeader) {
+  for (int second_count = 0; second_count < 100; ++second_count) {
+    set_all_costs({});
+    if (SimulatedNode* leader = cluster.find_leader(get_root_id())) {
+      leader->cpu_costs = kStarvedCosts;
+    }
+    cluster.advance_time(1s);
+  }
+
+  EXPECT_EQ(handovers.get_count(get_root_id()), 1);
+}
+
+TEST_F(SlowNode, KeepsItsLeadershipsThroughShortPauses) {
+  SimulatedNode& node = cluster.get_leader(get_root_id());
+
+  for (int pause_count = 0; pause_count < 10; ++pause_count) {
+    node.pause_host();
+    cluster.advance_time(600ms);
+    node.resume_host();
+    cluster.advance_time(600ms);
+  }
+
+  EXPECT_EQ(handovers.get_count(get_root_id()), 0);
+}
+
+TEST_F(SlowNode, IsNotFoundInAFleetWhoseNodesAreAllOverloaded) {
+  start_load(14);
+  std::size_t event_count = 0;
+  const RareBranchListener listener([&](std::string_view name) {
+    event_count += name == "raft.slow_leader_transfers" || name == "root.avoid_slow_node" ? 1 : 0;
+  });
+
+  for (int index = 0; SimulatedNode & node : cluster.get_nodes()) {
+    node.cpu_costs = {.step = 100ms + 10ms * index++};
+  }
+  cluster.advance_time(15s);
+  set_all_costs({});
+  cluster.advance_time(5s);
+
+  EXPECT_EQ(event_count, 0);
+  EXPECT_TRUE(check_load());
+}
+
+TEST_F(SlowNode, GetsNoNewReplicaUntilItHasRecovered) {
+  SimulatedNode& node = starve_root_follower();
+
+  ASSERT_OK(create_volume("near", 1 * kMiB, node.get_name()));
+  ASSERT_EQ(create_volumes("during", 14, 1 * kMiB), 14);
+  EXPECT_EQ(node.get_data_plane()->list_volumes(), std::vector{get_root_id()});
+
+  node.cpu_costs = {};
+  cluster.advance_time(15s);
+  EXPECT_TRUE(node.get_status(create_volume("after").value().volume_id));
+}
+
+class SlowNodeOfThree : public SlowNode {
+ protected:
+  SlowNodeOfThree() : SlowNode(3) {}
+};
+
+TEST_F(SlowNodeOfThree, DelaysNeitherACreationNorADeletion) {
+  SimulatedNode& node = starve_root_follower();
+  node.pause_host();
+  const SimulatedTime start_time = cluster.get_time();
+
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  EXPECT_OK(writer.write_bytes(0, "data"));
+  EXPECT_OK(writer.release_attachment());
+  EXPECT_OK(call_root(&RootClient::delete_volume, "volume"));
+
+  EXPECT_LT(cluster.get_time() - start_time, ControlTuning().create_timeout);
+  node.cpu_costs = {};
+  node.resume_host();
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(SlowNodeOfThree, GetsTheReplicaWhoseCreationItHasMissed) {
+  SimulatedNode& node = starve_root_follower();
+  filter_control_messages([&](const Host&, const Host& destination, const auto&) {
+    return &destination == &node ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  ASSERT_OK(writer.write_bytes(0, "data"));
+  ASSERT_FALSE(node.get_status(volume_id));
+
+  node.cpu_costs = {};
+  node.crash_daemon();
+  network.set_frame_filter({});
+
+  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_HEALTHY));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(volume_id); }, 5s));
+}
+
+}  // namespace
+}  // namespace ramvol::sim
