@@ -73,7 +73,7 @@ FileResult<Bytes> check_readable(const Inode* inode, std::uint64_t offset, std::
 FileSystem::FileSystem(std::shared_ptr<VolumeIo> volume, FileSystemOptions options)
     : options_(std::move(options)),
       channel_(std::move(volume), options_.get_time),
-      reader_(channel_, options_.reads_index) {
+      reader_(channel_, options_.reads_index, /*is_unwritten=*/options_.is_private) {
   if (!options_.may_have_readers()) {
     options_.orphan_grace_period = 0s;
     options_.max_old_orphan_count = 0;

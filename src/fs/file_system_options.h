@@ -76,8 +76,8 @@ struct FileSystemOptions {
   // A checkpoint starts once the journal exceeds twice the checkpoint's size by this much.
   std::uint64_t checkpoint_interval_bytes = 1 * kMiB;
   std::uint64_t checkpoint_slice_bytes = 64 * kKiB;  // What one poll() encodes.
-  // The volume has no reader before its seal, and no later writer. So only its last state counts,
-  // and the data of a file that is soon removed need not be sent. Needs WriterMode::kAsync.
+  // The volume has no reader before its seal, and no other writer. So its first state need not be
+  // read, and the data of a file that is soon removed need not be sent. Needs WriterMode::kAsync.
   bool is_private = false;
   // The volume can become a version of a cache, so the writer keeps the cost of its layers bounded.
   bool may_publish = false;

@@ -126,12 +126,24 @@ void JournalReader::start_read() {
           ? std::optional(state_.log_index)
           : std::nullopt;
   ++active_read_count_;
+  if (is_unwritten_) {
+    return read_initial_contents(read);
+  }
   channel_.read_extents(
       std::move(volume_read),
       [this, read = std::move(read)](const Result<ReadResult>& result) mutable {
         handle_read(read, result);
       },
       min_log_index);
+}
+
+// Every write follows the grant, and so has a higher log index than 1.
+void JournalReader::read_initial_contents(ActiveRead& read) {
+  std::vector<std::byte> data(read.header_bytes + read.journal_window.length);
+  if (!channel_.get_layers().empty()) {
+    std::ranges::copy(get_clone_superblock(), data.begin());
+  }
+  handle_read(read, ReadResult{.log_index = 1, .data = data});
 }
 
 // Reads complete in any order. One that is older than the tree still confirms it.

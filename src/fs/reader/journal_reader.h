@@ -24,9 +24,11 @@ struct JournalState {
 
 class JournalReader {
  public:
-  // See FileSystemOptions::reads_index.
-  explicit JournalReader(VolumeChannel& channel, bool reads_index = false)
-      : channel_(channel), reads_index_(reads_index) {}
+  // See FileSystemOptions::reads_index. With `is_unwritten`, the volume stays as it was created
+  // until take_state(), so only its layers are read.
+  explicit JournalReader(VolumeChannel& channel, bool reads_index = false,
+                         bool is_unwritten = false)
+      : channel_(channel), reads_index_(reads_index), is_unwritten_(is_unwritten) {}
 
   // Calls `callback` with the bytes of `file_range` that are before the end of the file. During
   // that call the tree contains every change that was acknowledged before this one. An empty range
@@ -80,6 +82,7 @@ class JournalReader {
   [[nodiscard]] std::uint64_t get_available_length(const Extent& file_range) const;
   void fetch_sealed(Extent file_range, Callback<Bytes> callback, ReadPriority priority);
   void start_read();
+  void read_initial_contents(ActiveRead& read);
   void handle_read(ActiveRead& read, const Result<ReadResult>& result);
   // Returns whether the tree reached the end of the journal.
   Result<bool> apply_metadata(const ActiveRead& read, const ReadResult& result);
@@ -101,6 +104,7 @@ class JournalReader {
 
   VolumeChannel& channel_;
   bool reads_index_;  // Only the first load may.
+  bool is_unwritten_;
   JournalState state_;
   std::shared_ptr<void> tree_loader_;
   std::vector<std::byte> unprepared_frames_;  // They change inodes that are not loaded.

@@ -81,9 +81,11 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
     // version 0.1.0 may also have left the rest of an older journal beyond the current one.
     const std::uint64_t epoch = state_.superblock.epoch;
     constexpr std::uint64_t kEndPage = count_pages(kMaxStreamBytes);
-    pipeline_.add_change({{make_stream_discard(get_journal_stream_id(epoch + 1), {0, kEndPage}),
-                           make_stream_discard(get_journal_stream_id(epoch),
-                                               {count_pages(state_.journal_bytes), kEndPage})}});
+    if (!options_.is_private) {
+      pipeline_.add_change({{make_stream_discard(get_journal_stream_id(epoch + 1), {0, kEndPage}),
+                             make_stream_discard(get_journal_stream_id(epoch),
+                                                 {count_pages(state_.journal_bytes), kEndPage})}});
+    }
     if (inherits_checkpoint() && state_.journal_bytes == 0) {
       restrict_inherited_root();
     }

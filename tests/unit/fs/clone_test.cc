@@ -42,6 +42,23 @@ class Clone : public testing::Test {
   InodeId file_id = 0;
 };
 
+TEST_F(Clone, ThatIsPrivateIsMountedWithoutARequestToItsOwnGroup) {
+  const Volume clone = seal_and_clone(parent);
+  const std::uint64_t log_index = clone->get_log_index();
+  clone->read_error = ErrorCode::kNoQuorum;
+
+  TestMount writer(*clone, true, {.mode = WriterMode::kAsync, .is_private = true});
+  clone->run_until_idle();
+
+  EXPECT_EQ(clone->get_log_index(), log_index);
+  clone->read_error.reset();
+  EXPECT_EQ(writer.read(file_id), text);
+  write_new_file(writer, "new", "data");
+  ASSERT_TRUE(
+      writer.wait_for<Result<void>>([&](auto done) { writer.file_system.await_changes(done); }));
+  EXPECT_EQ(TestMount(*clone, false).read(file_id), text);
+}
+
 class CloneInMode : public Clone, public testing::WithParamInterface<WriterMode> {};
 
 TEST_P(CloneInMode, MergesPartlyChangedPages) {
