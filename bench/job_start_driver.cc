@@ -36,9 +36,8 @@ class JobStartLoad {
   void run_jobs() {
     start_time_ = loop_.get_time();
     std::vector<double> start_seconds(options_.burst_count, 0);
-    std::mt19937_64 random(loop_.generate_random());
     for (double seconds = 0; options_.rate > 0;) {
-      seconds += std::exponential_distribution(options_.rate)(random);
+      seconds += std::exponential_distribution(options_.rate)(random_);
       if (seconds >= options_.seconds) {
         break;
       }
@@ -55,6 +54,8 @@ class JobStartLoad {
 
  private:
   static constexpr std::uint64_t kVolumeBytes = 4 * kMiB;
+  static constexpr std::size_t kPipelineKeyCount = 16;
+  static constexpr std::size_t kMaxKeptLayerCount = 3;
 
   struct Job {
     std::string name;
@@ -63,6 +64,11 @@ class JobStartLoad {
     std::optional<RootClient> root;
     VolumeId volume_id{};
     std::shared_ptr<VolumeIo> writer;
+    bool drops_layers = false;
+    // These three only in the mode "pipeline".
+    std::string key;
+    VolumeId output_id{};
+    std::shared_ptr<VolumeIo> output_writer;
   };
 
   using JobHandle = std::list<Job>::iterator;
@@ -92,16 +98,39 @@ class JobStartLoad {
     job->root.emplace(loop_, RootClientOptions{.seed_addresses = stack_.get_config().seeds,
                                                .local_node_addresses = local_node_addresses_,
                                                .refreshes_view = true});
+    if (options_.mode == "pipeline") {
+      job->key = fmt::format("deps/{}", key_distribution_(random_));
+      return create_output(job);
+    }
     if (options_.mode != "rm") {
-      return job->root->clone_cache(
-          {.keys = {job->name, "main"},
-           .default_size_bytes = kVolumeBytes,
-           .ttl = 1min,
-           .near_addresses = interface_addresses_},
-          make_step(job, [=, this](const auto& clone) { attach_volume(job, clone->route); }));
+      return clone_cache(job, {job->name, "main"});
     }
     job->root->check_feature_level(kHolderActionFeatureLevel, "--rm",
                                    make_step(job, [=, this](const auto&) { create_volume(job); }));
+  }
+
+  void create_output(JobHandle job) {
+    job->root->create_output({.name = job->name,
+                              .parameters = {kVolumeBytes, 1min},
+                              .near_addresses = interface_addresses_},
+                             make_step(job, [=, this](const auto& route) {
+                               job->output_id = route->volume_id;
+                               stack_.get_data_client().attach(
+                                   {.route = *route, .is_writer = true},
+                                   make_step(job, [=, this](const auto& writer) {
+                                     job->output_writer = *writer;
+                                     clone_cache(job, {job->key});
+                                   }));
+                             }));
+  }
+
+  void clone_cache(JobHandle job, std::vector<std::string> keys) {
+    job->root->clone_cache(
+        {.keys = std::move(keys),
+         .default_size_bytes = kVolumeBytes,
+         .ttl = 1min,
+         .near_addresses = interface_addresses_},
+        make_step(job, [=, this](const auto& clone) { attach_volume(job, clone->route); }));
   }
 
   void create_volume(JobHandle job) {
@@ -115,6 +144,7 @@ class JobStartLoad {
 
   void attach_volume(JobHandle job, const VolumeRoute& route) {
     job->volume_id = route.volume_id;
+    job->drops_layers = route.layers.size() > kMaxKeptLayerCount;
     stack_.get_data_client().attach({.route = route, .is_writer = true},
                                     make_step(job, [=, this](const auto& writer) {
                                       job->writer = *writer;
@@ -143,7 +173,28 @@ class JobStartLoad {
                             }));
   }
 
+  void seal_volume(JobHandle job, VolumeIo& writer, bool drops_layers,
+                   const std::function<void()>& next_step) {
+    dynamic_cast<ClockedVolumeIo&>(writer).release_with_action(
+        drops_layers ? ReleaseAction::kSealWithoutLayers : ReleaseAction::kSeal,
+        make_step(job, [=](const auto&) { next_step(); }));
+  }
+
+  void publish_output_and_cache(JobHandle job) {
+    const auto publish_cache = make_step(job, [=, this](const auto&) {
+      job->root->publish_cache(job->key, job->volume_id, 1h,
+                               make_step(job, [=, this](const auto&) { finish_job(job, ""); }));
+    });
+    seal_volume(job, *job->writer, job->drops_layers, [=, this] {
+      seal_volume(job, *job->output_writer, /*drops_layers=*/false,
+                  [=] { job->root->publish_output(job->name, job->output_id, 0s, publish_cache); });
+    });
+  }
+
   void release_volume(JobHandle job) {
+    if (options_.mode == "pipeline") {
+      return publish_output_and_cache(job);
+    }
     const bool publishes = options_.mode == "cache-publish";
     const auto finish = make_step(job, [=, this](const auto&) { finish_job(job, ""); });
     dynamic_cast<ClockedVolumeIo&>(*job->writer)
@@ -172,6 +223,10 @@ class JobStartLoad {
   TimerQueue timers_;
   std::vector<Address> interface_addresses_ = net::list_interface_addresses();
   std::vector<Address> local_node_addresses_ = net::list_local_nodes(stack_.get_config().seeds);
+  std::mt19937_64 random_{loop_.generate_random()};
+  // Zipf's law. The argument is the middle of a key's interval.
+  std::discrete_distribution<int> key_distribution_{kPipelineKeyCount, 0, kPipelineKeyCount,
+                                                    [](double rank) { return 1 / (rank + 0.5); }};
   std::list<Job> jobs_;
   Time start_time_{};
   std::size_t started_count_ = 0;
@@ -185,7 +240,7 @@ int run_job_start_driver(int argument_count, char** arguments) {
   LoadOptions options;
   program.add_option("NAME_PREFIX", options.name_prefix)->required();
   program.add_option("--mode", options.mode)
-      ->check(CLI::IsMember({"rm", "cache-read", "cache-publish"}));
+      ->check(CLI::IsMember({"rm", "cache-read", "cache-publish", "pipeline"}));
   program.add_option("--rate", options.rate, "Starts per second, in an open loop");
   program.add_option("--seconds", options.seconds);
   program.add_option("--job-seconds", options.job_seconds, "From a job's write until its end");

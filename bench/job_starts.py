@@ -97,7 +97,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--burst", type=int, default=0, help="further jobs that start at once")
     parser.add_argument("--seconds", type=float, default=10, help="of each rate")
     parser.add_argument("--job-seconds", type=float, default=1, help="for which each job runs")
-    parser.add_argument("--mode", choices=["rm", "cache-read", "cache-publish"], default="rm")
+    parser.add_argument("--mode", choices=["rm", "cache-read", "cache-publish", "pipeline"],
+                        default="rm", help="a pipeline job publishes an output and one of 16 keys")
     parser.add_argument("--fault", choices=["kill", "pause"],
                         help="of the root leader's daemon, 1 s after the first job has ended")
     parser.add_argument("--leader-competitors", type=int, default=0,
