@@ -165,9 +165,9 @@ struct ControlTuning {
   // From this size on, placements avoid a busy leader's node, which is under 1% of the cluster.
   static constexpr std::size_t kMinLargeClusterNodeCount = 128;
   // These bound the commands, reports and log entries that are on their way. The minimum suits a
-  // slow link, and the maximum 2,500 requests per second at a round trip of 50 ms.
+  // slow link, and the maximum 10,000 requests per second at a round trip of 50 ms.
   static constexpr std::size_t kMinVolumeRequestWindow = 128;
-  static constexpr std::size_t kMaxActiveVolumeRequests = 1024;
+  static constexpr std::size_t kMaxActiveVolumeRequests = 4096;
   // The window grows while requests take less than this, and the leader reads all its input. A
   // creation takes 0.4 s at that round trip.
   static constexpr Duration kTargetRequestTime = 750ms;
@@ -184,8 +184,10 @@ struct ControlTuning {
   static constexpr Duration kTenantBurstTime = 8ms;
   // A queue refuses the requests of a tenant's tokens beyond this many, which bounds its memory.
   static constexpr std::size_t kMaxWaitingRequestsPerTenant = 4096;
-  // Then a creation that waits for nodes no longer counts as active.
-  static constexpr Duration kMaxUnplacedTime = 1s;
+  // Then a request no longer counts as active, if it is a creation that waits for nodes, or if it
+  // has taken this many times as long as another one. Requests differ by up to 5 in their rounds.
+  static constexpr Duration kMinBlockedRequestTime = 1s;
+  static constexpr int kMinBlockedRequestRatio = 8;
   // Of queue notices. Shorter than kLeaderConfirmationTimeout.
   static constexpr Duration kNoticeInterval = 400ms;
   // A leader that has answered nothing for this long sends none, so that its clients time out.

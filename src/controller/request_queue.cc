@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "base/coverage.h"
 #include "control/control_tuning.h"
 
 namespace ramvol {
@@ -77,10 +78,13 @@ std::optional<RequestQueue::Entry> RequestQueue::take_request() {
 std::uint32_t RequestQueue::finish_request(const RequestOrigin& origin) {
   const auto request = active_requests_.find(origin);
   if (request == active_requests_.end()) {
+    blocked_requests_.erase(origin);
     return 0;
   }
   const auto [tenant_id, start_time] = request->second;
-  if (context_.runtime.get_time() - start_time >= ControlTuning::kTargetRequestTime ||
+  const Duration request_time = context_.runtime.get_time() - start_time;
+  min_request_time_ = std::min(min_request_time_.value_or(request_time), request_time);
+  if (request_time >= ControlTuning::kTargetRequestTime ||
       context_.runtime.has_unread_control_input()) {
     window_ = std::max(window_ - 1, min_window_);
   } else if (queue_.has_waiting_requests()) {
@@ -117,12 +121,25 @@ void RequestQueue::remove_connection(ConnectionId connection_id) {
   }
 }
 
-void RequestQueue::release_unplaced_requests() {
+// If all requests are slow, the cause is the leader or its link, and the window must bound them.
+void RequestQueue::release_blocked_requests() {
   const Time now = context_.runtime.get_time();
-  for (const RequestOrigin& origin : context_.unplaced_requests) {
-    if (const auto request = active_requests_.find(origin);
-        request != active_requests_.end() &&
-        now - request->second.start_time >= ControlTuning::kMaxUnplacedTime) {
+  if (min_request_time_) {
+    reference_time_ = std::exchange(min_request_time_, std::nullopt);
+  }
+  const std::optional<Duration> min_time = reference_time_;
+  for (auto next = active_requests_.begin(); next != active_requests_.end();) {
+    const auto request = next++;
+    const Duration age = now - request->second.start_time;
+    if (age < ControlTuning::kMinBlockedRequestTime) {
+      continue;
+    }
+    if (context_.unplaced_requests.contains(request->first)) {
+      release_request(request);
+    } else if (min_time && age >= *min_time * ControlTuning::kMinBlockedRequestRatio) {
+      mark_rare_branch("root.release_blocked_request");
+      reference_time_.reset();
+      blocked_requests_.insert(request->first);
       release_request(request);
     }
   }
@@ -132,6 +149,9 @@ void RequestQueue::send_notices() {
   std::set<ConnectionId> connection_ids;
   queue_.list_waiting_connections(connection_ids);
   for (const auto& [origin, request] : active_requests_) {
+    connection_ids.insert(origin.connection_id);
+  }
+  for (const RequestOrigin& origin : blocked_requests_) {
     connection_ids.insert(origin.connection_id);
   }
   control::Envelope envelope;
@@ -144,11 +164,12 @@ void RequestQueue::send_notices() {
 
 // A leader that answers nothing sends no notices, so that its clients time out.
 void RequestQueue::schedule_notices() {
-  if (queue_.get_tenant_count() == 0 || context_.timers.is_pending(notice_timer_)) {
+  if ((queue_.get_tenant_count() == 0 && blocked_requests_.empty()) ||
+      context_.timers.is_pending(notice_timer_)) {
     return;
   }
   notice_timer_ = context_.timers.schedule(ControlTuning::kNoticeInterval, [this] {
-    release_unplaced_requests();
+    release_blocked_requests();
     if (context_.runtime.get_time() - ControlTuning::kMaxAnswerInterval < context_.answer_time) {
       send_notices();
     }

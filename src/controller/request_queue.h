@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/fair_request_queue.h"
 #include "controller/controller_context.h"
@@ -21,8 +22,8 @@ class RequestQueue {
     AttemptFence::Admission admission;
   };
 
-  // A request is in progress from take_request() until finish_request(), or until it is 1 s old and
-  // in context.unplaced_requests.
+  // A request is in progress from take_request() until finish_request(), or until it is blocked by
+  // its own nodes. See ControlTuning::kMinBlockedRequestTime.
   RequestQueue(ControllerContext& context, std::size_t min_window, std::size_t max_active_count)
       : context_(context),
         min_window_(min_window),
@@ -69,7 +70,7 @@ class RequestQueue {
   bool has_rate_left(const TenantState& state);
   void decrement_request_count(TenantId tenant_id, ConnectionId connection_id);
   void release_request(ActiveRequests::iterator request);
-  void release_unplaced_requests();
+  void release_blocked_requests();
   void send_notices();
   void schedule_notices();
 
@@ -79,6 +80,10 @@ class RequestQueue {
   std::size_t window_;
   Queue queue_;
   ActiveRequests active_requests_;
+  std::set<RequestOrigin> blocked_requests_;  // Released from the window, and not yet answered.
+  std::optional<Duration> min_request_time_;  // Of the answers since the last notices.
+  // The same of the latest interval with answers, until it has released requests.
+  std::optional<Duration> reference_time_;
   std::optional<TenantId> last_tenant_id_;  // Of the latest request.
   Time last_request_time_ = Time::min();
   Time contention_end_time_ = Time::min();
