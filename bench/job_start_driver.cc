@@ -81,7 +81,7 @@ class JobStartLoad {
 
   // Returns a callback that passes a result to `step`, and ends the job at an error.
   template <typename Step>
-  auto make_step(JobHandle job, Step step) {
+  auto make_step(JobHandle job, const Step& step) {
     return [this, job, step](const auto& result) {
       if (result) {
         step(result);

@@ -27,8 +27,7 @@ void SessionStream::send_frame(ConnectionId connection_id, control::StreamPath p
                 {to_bytes(bytes), std::as_bytes(std::span(buffer).first(header_bytes))}, {});
 }
 
-void SessionStream::send_envelope(const control::Envelope& envelope) {
-  std::string bytes = envelope.SerializeAsString();
+void SessionStream::send_encoded_envelope(std::string bytes) {
   acknowledgement_time_ = kNever;
   ++sent_sequence_;
   if (relay_id_ == kNoConnection || bytes.size() > ControlTuning::kMaxRelayedEnvelopeBytes) {

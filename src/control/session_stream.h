@@ -37,7 +37,10 @@ class SessionStream {
   // Also repeats the unacknowledged envelopes on the session's connection.
   void abandon_relay();
 
-  void send_envelope(const control::Envelope& envelope);
+  void send_envelope(const control::Envelope& envelope) {
+    send_encoded_envelope(envelope.SerializeAsString());
+  }
+  void send_encoded_envelope(std::string bytes);
   void send_relay_probe(ConnectionId relay_id);
 
   // Returns whether `envelope` is the next one in order. A later one is moved into a buffer.

@@ -3,7 +3,9 @@
 // packet and no wake-up of its own. The answers to heartbeats bound that wait. Not thread-safe.
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
 #include <vector>
 
 #include "controller/session_streams.h"
@@ -16,12 +18,16 @@ class CommandSender {
   CommandSender(SessionStreams& streams, RecordStore& store) : streams_(streams), store_(store) {}
 
   void send_command(ConnectionId session_id, control::NodeCommand command) {
-    store_.run_after_commit([this, session_id, command = std::move(command)]() mutable {
-      if (command.is_deferred()) {
-        deferred_commands_[session_id].push_back(std::move(command));
+    // The commit takes so long that the message would have left the CPU's cache.
+    control::Envelope envelope;
+    *envelope.mutable_command() = std::move(command);
+    store_.run_after_commit([this, session_id, is_deferred = envelope.command().is_deferred(),
+                             bytes = envelope.SerializeAsString()]() mutable {
+      if (is_deferred) {
+        deferred_commands_[session_id].push_back(std::move(bytes));
       } else {
         send_deferred_commands(session_id);
-        streams_.send_command(session_id, std::move(command));
+        streams_.send_encoded_envelope(session_id, std::move(bytes));
       }
     });
   }
@@ -29,8 +35,8 @@ class CommandSender {
   // Call it before any other message on the session.
   void send_deferred_commands(ConnectionId session_id) {
     if (const auto entry = deferred_commands_.extract(session_id)) {
-      for (control::NodeCommand& command : entry.mapped()) {
-        streams_.send_command(session_id, std::move(command));
+      for (std::string& bytes : entry.mapped()) {
+        streams_.send_encoded_envelope(session_id, std::move(bytes));
       }
     }
   }
@@ -43,7 +49,7 @@ class CommandSender {
  private:
   SessionStreams& streams_;
   RecordStore& store_;
-  std::map<ConnectionId, std::vector<control::NodeCommand>> deferred_commands_;
+  absl::flat_hash_map<ConnectionId, std::vector<std::string>> deferred_commands_;  // Envelopes.
 };
 
 }  // namespace ramvol

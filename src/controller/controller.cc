@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <utility>
 
 #include "base/coverage.h"
@@ -209,7 +210,8 @@ void Controller::resign() {
   context_.streams.abandon_relays();
   control::Envelope envelope;
   envelope.mutable_response()->mutable_interrupted();
-  for (const auto& [origin, principal] : context_.open_requests) {
+  for (const auto& [origin, principal] :
+       std::map(context_.open_requests.begin(), context_.open_requests.end())) {
     context_.auditor.finish_request(origin, principal.claims, envelope.response());
     envelope.set_request_id(origin.request_id);
     context_.streams.send_envelope(origin.connection_id, envelope);
@@ -456,13 +458,17 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
 // volume learns of it in its attach.
 void Controller::create_volume(const RequestOrigin& origin,
                                const control::CreateVolumeRequest& request, Duration timeout) {
+  const QualifiedName name{
+      TenantId{request.label().tenant_id()},
+      is_output_request(request) ? request.label().output_name() : request.label().name()};
+  if (state_.find_volume_by_name(name) == nullptr &&
+      state_.list_unfenced_volume_ids(get_qualified_name(request.label())).empty()) {
+    return parts_->creator.create_volume(origin, request, timeout);  // Without further copies.
+  }
   const Time deadline = context_.runtime.get_time() + timeout;
   pending_answers_.add_step(
       timeout, [=, this, refresh = VolumeRefresh(parts_->membership)](bool is_overdue) mutable {
-        const control::VolumeLabel& label = request.label();
-        Volume* volume = state_.find_volume_by_name(
-            {TenantId{label.tenant_id()},
-             is_output_request(request) ? label.output_name() : label.name()});
+        Volume* volume = state_.find_volume_by_name(name);
         if (volume != nullptr && volume->phase == control::PHASE_ACTIVE &&
             volume->parameters.ttl > 0s && !request.accepts_existing() &&
             !request.replaces_output() && is_leader_expected(context_, *volume) && !is_overdue) {
@@ -473,7 +479,7 @@ void Controller::create_volume(const RequestOrigin& origin,
             return false;
           }
         }
-        run_after_name_fence(origin, get_qualified_name(label),
+        run_after_name_fence(origin, get_qualified_name(request.label()),
                              std::max(deadline - context_.runtime.get_time(), Duration::zero()),
                              [=, this](Duration time_left) {
                                parts_->creator.create_volume(origin, request, time_left);

@@ -1,7 +1,6 @@
 // What the parts of the controller share, and the ways in which they reach nodes and clients.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "base/timer_queue.h"
@@ -13,6 +12,7 @@
 #include "controller/command_sender.h"
 #include "controller/load_meter.h"
 #include "controller/overload_detector.h"
+#include "controller/request_map.h"
 #include "controller/state/cluster_state.h"
 
 namespace ramvol {
@@ -72,10 +72,10 @@ struct ControllerContext {
   std::function<std::uint32_t(const RequestOrigin&)> finish_request;
   std::uint64_t answered_sequence =
       0;  // The next sequence at the latest response. It is committed.
-  std::function<void(Node&)> expedite_session;       // Set by Membership.
-  Time lease_end_time = Time::min();                 // Set by NameLease.
-  Time answer_time = Time::min();                    // Of the latest response.
-  std::map<RequestOrigin, Principal> open_requests;  // Received and not yet answered.
+  std::function<void(Node&)> expedite_session;  // Set by Membership.
+  Time lease_end_time = Time::min();            // Set by NameLease.
+  Time answer_time = Time::min();               // Of the latest response.
+  RequestMap<Principal> open_requests;          // Received and not yet answered.
   std::set<RequestOrigin>
       unplaced_requests;  // Creations among them that have had to wait for nodes.
 };

@@ -1,9 +1,11 @@
 // Requests whose answer waits for a condition that the nodes' reports bring about. Not thread-safe.
 #pragma once
 
-#include <algorithm>
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <list>
+#include <optional>
 
 #include "controller/controller_context.h"
 
@@ -17,48 +19,52 @@ class PendingAnswers {
   // Returns false to keep waiting. It must answer its request, or pass it on, if `is_overdue`.
   using Step = std::function<bool(bool is_overdue)>;
 
+  // Like a Step, but returns the volume for which it waits, or else nothing.
+  using VolumeStep = std::function<std::optional<VolumeId>(bool is_overdue)>;
+
   explicit PendingAnswers(ControllerContext& context) : context_(context) {}
 
-  // The client waits for `timeout`.
+  // Returns how long a step may wait if its client waits for `timeout`.
+  [[nodiscard]] static Duration get_max_wait_time(Duration timeout);
+
+  // These three run their function at once, and then in every poll.
   void add_step(Duration timeout, Step step) {
-    constexpr Duration kMaxWaitTime = 5s;
-    add_long_step(std::min(timeout * 2 / 3, kMaxWaitTime), std::move(step));
+    add_long_step(get_max_wait_time(timeout), std::move(step));
   }
+  void add_long_step(Duration max_wait_time, Step step);
+  void add_request(const RequestOrigin& origin, Duration timeout, Check check);
 
-  void add_long_step(Duration max_wait_time, Step step) {
-    Request request{context_.runtime.get_time() + max_wait_time, std::move(step)};
-    if (!try_answer(request)) {
-      requests_.push_back(std::move(request));
-    }
-  }
-
-  void add_request(const RequestOrigin& origin, Duration timeout, Check check) {
-    add_step(timeout, [this, origin, check = std::move(check)](bool is_overdue) {
-      const auto answer = check(is_overdue);
-      if (answer) {
-        context_.respond_done(origin, *answer);
-      }
-      return answer.has_value();
-    });
-  }
+  // Runs `step` at once, after each change or report of its volume, and every kScanInterval. So
+  // thousands may wait without a cost for each poll.
+  void add_volume_step(Duration max_wait_time, VolumeStep step);
 
   // Call it in every poll.
-  void answer_ready_requests() {
-    requests_.remove_if([this](const Request& request) { return try_answer(request); });
-  }
+  void answer_ready_requests();
 
  private:
+  // For the conditions that depend on the time.
+  static constexpr Duration kScanInterval = 200ms;
+
   struct Request {
     Time deadline;
     Step step;
+  };
+
+  struct VolumeRequest {
+    Time deadline;
+    VolumeStep step;
   };
 
   bool try_answer(const Request& request) {
     return request.step(context_.runtime.get_time() >= request.deadline);
   }
 
+  void run_volume_step(VolumeRequest request, Time now);
+
   ControllerContext& context_;
   std::list<Request> requests_;
+  absl::btree_multimap<VolumeId, VolumeRequest> volume_requests_;  // By the awaited volume.
+  Time next_scan_time_{};
 };
 
 }  // namespace ramvol

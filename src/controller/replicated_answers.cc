@@ -16,6 +16,8 @@ namespace {
 // On a full link the nodes stay up, and queue notices extend the call.
 constexpr Duration kMaxReplicaWait = ControlTuning::kMaxSlowCreationTime;
 
+using AwaitedId = std::optional<VolumeId>;
+
 Result<void> check_replication(ClusterState& state, VolumeId volume_id) {
   if (is_change_replicated(state, volume_id)) {
     return {};
@@ -58,12 +60,12 @@ void Controller::respond_after_deletion(const RequestOrigin& origin, VolumeId vo
     }
     expedite_change(*volume);
   }
-  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
+  pending_answers_.add_volume_step(kMaxReplicaWait, [=, this](bool is_overdue) -> AwaitedId {
     if (expects_report(volume_id) && !is_overdue) {
-      return false;
+      return volume_id;
     }
     context_.respond_done(origin, check_replication(state_, volume_id));
-    return true;
+    return std::nullopt;
   });
 }
 
@@ -98,9 +100,11 @@ void Controller::respond_after_publication(const RequestOrigin& origin, const Qu
       expedite_change(*volume);
     }
   }
-  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
-    if ((expects_report(output_id) || expects_report(replaced_id)) && !is_overdue) {
-      return false;
+  pending_answers_.add_volume_step(kMaxReplicaWait, [=, this](bool is_overdue) -> AwaitedId {
+    for (const VolumeId volume_id : {output_id, replaced_id}) {
+      if (expects_report(volume_id) && !is_overdue) {
+        return volume_id;
+      }
     }
     const Result<void> fence = check_name_fence(state_, name).map_error([](const Error& error) {
       return Error{ErrorCode::kUnknownOutcome, "the publication is stored, but " + error.message};
@@ -108,29 +112,54 @@ void Controller::respond_after_publication(const RequestOrigin& origin, const Qu
     const Result<void> answer = fence ? check_replication(state_, output_id) : fence;
     if (Volume* output = state_.find_volume(output_id); output != nullptr && answer) {
       output->has_answered_publication = true;
+      state_.notify_watchers(*output);
     }
     context_.respond_done(origin, answer);
-    return true;
+    return std::nullopt;
   });
+}
+
+// A hot key has many earlier versions whose ends are on their way, and as many waiting requests.
+// Each request removes those that have arrived from the index, so that no other visits them.
+void Controller::respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
+                                          std::optional<VolumeId> version_id) {
+  if (version_id) {
+    expedite_change(*state_.find_volume(*version_id));
+  }
+  const Time deadline = context_.runtime.get_time() + kMaxReplicaWait;
+  auto step = [=, this, max_sequence = state_.get_next_sequence(),
+               awaited_id = VolumeId{}](bool is_overdue) mutable -> AwaitedId {
+    if (version_id && expects_report(*version_id) && !is_overdue) {
+      return version_id;
+    }
+    std::vector<VolumeId> missed_ids;
+    const Volume* missed_version = nullptr;
+    while (Volume* version = state_.find_ended_version(key, max_sequence, missed_version)) {
+      if (std::exchange(awaited_id, version->volume_id) != version->volume_id) {
+        expedite_change(*version);
+      }
+      if (clear_replicated_key_end(state_, *version)) {
+        continue;
+      }
+      if (expects_report(awaited_id) && !is_overdue) {
+        return awaited_id;
+      }
+      missed_ids.push_back(awaited_id);
+      missed_version = version;
+    }
+    respond_after_missed_ends(origin, missed_ids, version_id.has_value(), deadline);
+    return std::nullopt;
+  };
+  pending_answers_.add_volume_step(kMaxReplicaWait, std::move(step));
 }
 
 // Waiting for silent nodes would make an unavailable version irreplaceable. Instead the lease's
 // grantors store that a version has missed its end, and a recovery then restores no key.
-void Controller::respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
-                                          std::optional<VolumeId> version_id) {
-  const std::vector<VolumeId> ended_ids = state_.list_ended_version_ids(key);
-  std::vector<VolumeId> awaited_ids = ended_ids;
-  if (version_id) {
-    awaited_ids.push_back(*version_id);
-  }
-  for (const VolumeId volume_id : awaited_ids) {
-    expedite_change(*state_.find_volume(volume_id));
-  }
-  pending_answers_.add_long_step(kMaxReplicaWait, [=, this](bool is_overdue) {
-    const auto is_awaited = [&](VolumeId volume_id) { return expects_report(volume_id); };
-    if (!is_overdue && std::ranges::any_of(awaited_ids, is_awaited)) {
-      return false;
-    }
+void Controller::respond_after_missed_ends(const RequestOrigin& origin,
+                                           const std::vector<VolumeId>& ended_ids,
+                                           bool is_publication, Time deadline) {
+  const Duration max_wait_time = deadline - context_.runtime.get_time();
+  pending_answers_.add_long_step(max_wait_time, [=, this](bool is_overdue) {
     Result<void> answer;
     for (const VolumeId ended_id : ended_ids) {
       if (is_change_replicated(state_, ended_id)) {
@@ -138,7 +167,7 @@ void Controller::respond_after_key_change(const RequestOrigin& origin, const Qua
       }
       if (state_.get_feature_level() < kRootLeaseFeatureLevel) {
         // No recovery restores a key at this level, unless the daemons are rolled back.
-        answer = version_id ? answer : check_replication(state_, ended_id);
+        answer = is_publication ? answer : check_replication(state_, ended_id);
         continue;
       }
       if (Volume& version = *state_.find_volume(ended_id); !version.lineage.has_missed_key_end()) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "control/control_tuning.h"
+#include "wire/frame_type.h"
 
 namespace ramvol {
 
@@ -50,12 +51,12 @@ void SessionStreams::receive_envelope(
   watch_deadline(*session);
 }
 
-void SessionStreams::send_envelope(ConnectionId connection_id, const control::Envelope& envelope) {
+void SessionStreams::send_encoded_envelope(ConnectionId connection_id, std::string bytes) {
   const auto entry = sessions_.find(connection_id);
   if (entry == sessions_.end()) {
-    return ramvol::send_envelope(runtime_, connection_id, envelope);
+    return runtime_.send(connection_id, FrameType::kControl, {to_bytes(bytes)}, {});
   }
-  entry->second->stream.send_envelope(envelope);
+  entry->second->stream.send_encoded_envelope(std::move(bytes));
   watch_deadline(*entry->second);
 }
 

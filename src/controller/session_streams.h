@@ -23,7 +23,10 @@ class SessionStreams {
                         absl::FunctionRef<void(ConnectionId, control::Envelope&)> deliver);
 
   // These also serve connections without a stream, such as those of clients.
-  void send_envelope(ConnectionId connection_id, const control::Envelope& envelope);
+  void send_envelope(ConnectionId connection_id, const control::Envelope& envelope) {
+    send_encoded_envelope(connection_id, envelope.SerializeAsString());
+  }
+  void send_encoded_envelope(ConnectionId connection_id, std::string bytes);
   void send_command(ConnectionId connection_id, control::NodeCommand command);
 
   void handle_close(ConnectionId connection_id);

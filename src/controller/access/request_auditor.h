@@ -2,10 +2,9 @@
 // each lookup of a volume by a token, and each refusal of any other. Not thread-safe.
 #pragma once
 
-#include <map>
-
 #include "auth/audit_log.h"
 #include "control/encoding.h"
+#include "controller/request_map.h"
 #include "controller/state/cluster_state.h"
 
 namespace ramvol {
@@ -24,7 +23,7 @@ class RequestAuditor {
  private:
   ClusterState& state_;
   AuditLog log_;
-  std::map<RequestOrigin, AuditEvent> open_events_;
+  RequestMap<AuditEvent> open_events_;
 };
 
 }  // namespace ramvol

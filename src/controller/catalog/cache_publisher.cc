@@ -22,7 +22,10 @@ void release_version(ClusterState& state, const QualifiedName& key) {
   if (const control::CacheRecord* record = state.get_caches().find_record(key)) {
     Volume& version = *state.find_volume(VolumeId{record->volume_id()});
     mark_published(state, version);
-    state.update_volume(version, [&] { version.lineage.set_ended_key(key.name); });
+    state.update_volume(version, [&] {
+      version.lineage.set_ended_key(key.name);
+      version.key_end_sequence = state.get_next_sequence();
+    });
   }
 }
 

@@ -70,37 +70,55 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
   }
 }
 
-// The report of a seal can be later than the answer to the client that made it.
+// The report of a seal can be later than the answer to the client that made it. One report proves
+// a seal, so a busy leader first asks only the volume's leader. Its absence needs a majority.
 void Controller::run_with_known_seals(const RequestOrigin& origin, std::vector<VolumeId> volume_ids,
                                       Duration timeout,
                                       const std::function<void(Duration)>& function) {
-  const Time deadline = context_.runtime.get_time() + timeout;
+  const auto find_unsealed_volume = [this](VolumeId volume_id) -> const Volume* {
+    const Volume* volume = find_active_volume(volume_id).value_or(nullptr);
+    return volume != nullptr && !volume->is_sealed ? volume : nullptr;
+  };
+  if (std::ranges::none_of(volume_ids, find_unsealed_volume)) {
+    return function(timeout);
+  }
+  const Time start_time = context_.runtime.get_time();
   std::vector<VolumeRefresh> refreshes(volume_ids.size(), VolumeRefresh(parts_->membership));
-  pending_answers_.add_step(timeout, [=, this](bool is_overdue) mutable {
+  auto step = [=, this](bool is_overdue) mutable -> std::optional<VolumeId> {
+    const Time now = context_.runtime.get_time();
+    const bool prefers_leader =
+        context_.is_busy() && now - start_time < ControlTuning::kRefreshTimeout;
     const Volume* unknown_volume = nullptr;
     for (std::size_t index = 0; index < volume_ids.size(); ++index) {
-      const Volume* volume = find_active_volume(volume_ids[index]).value_or(nullptr);
-      if (volume != nullptr && !volume->is_sealed &&
-          assess_volume(*volume, context_.runtime.get_time()) != control::VOLUME_LOST) {
-        refreshes[index].request_reports(*volume);
+      const Volume* volume = find_unsealed_volume(volume_ids[index]);
+      if (volume != nullptr && assess_volume(*volume, now) != control::VOLUME_LOST) {
+        if (!prefers_leader || !refreshes[index].await_leader_report(*volume)) {
+          refreshes[index].request_reports(*volume);
+        }
         unknown_volume = refreshes[index].has_committed_state(*volume) ? unknown_volume : volume;
       }
     }
     if (unknown_volume == nullptr) {
-      function(std::max(deadline - context_.runtime.get_time(), Duration::zero()));
-    } else if (is_overdue) {
+      function(std::max(start_time + timeout - now, Duration::zero()));
+    } else if (!is_overdue) {
+      return unknown_volume->volume_id;
+    } else {
       context_.respond_done(
           origin, make_error(ErrorCode::kNoQuorum,
                              "no leader of volume={0} has reported whether it is sealed; see "
                              "`ramvol volume info {0}`",
                              unknown_volume->get_name()));
     }
-    return unknown_volume == nullptr || is_overdue;
-  });
+    return std::nullopt;
+  };
+  pending_answers_.add_volume_step(PendingAnswers::get_max_wait_time(timeout), std::move(step));
 }
 
 void Controller::clone_volume(const RequestOrigin& origin,
                               const control::CreateVolumeRequest& request, Duration timeout) {
+  if (request.source().parent_name().empty() && request.source().layer_ids().empty()) {
+    return create_volume(origin, request, timeout);  // The version of a key is sealed.
+  }
   const TenantId tenant_id{request.label().tenant_id()};
   std::vector<VolumeId> source_ids = decode_volume_ids(request.source().layer_ids());
   // The error of a timeout has the volume's name, which another tenant must not learn.
@@ -166,10 +184,10 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
   if (const Result<void> validation = validate_publish_request(request); !validation) {
     return context_.respond_done(origin, validation);
   }
-  const auto publish = [=, this](bool is_overdue) {
+  const auto publish = [=, this](bool is_overdue) -> std::optional<VolumeId> {
     const Result<bool> may_publish = check_preceding_output(state_, tenant_id, request, is_overdue);
     if (may_publish && !*may_publish) {
-      return false;
+      return VolumeId{request.preceding_output_id()};
     }
     const Result<void> publication =
         may_publish
@@ -185,11 +203,11 @@ void Controller::publish_cache(const RequestOrigin& origin, TenantId tenant_id,
     } else {
       context_.respond_done(origin, publication);
     }
-    return true;
+    return std::nullopt;
   };
   run_with_known_seals(
       origin, {VolumeId{request.volume_id()}}, timeout, [=, this](Duration /*time_left*/) {
-        pending_answers_.add_long_step(ControlTuning::kMaxPrecedingOutputWait, publish);
+        pending_answers_.add_volume_step(ControlTuning::kMaxPrecedingOutputWait, publish);
       });
 }
 

@@ -73,9 +73,8 @@ Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& re
   }
   Node* near_node = nullptr;
   for (const std::string& encoded_address : request.near_addresses()) {
-    const auto address = decode_record<Address>(encoded_address);
-    for (Node* node : state.get_topology().nodes) {
-      if (node->address.ip == address.ip && node->is_available() &&
+    for (Node* node : state.find_nodes_by_ip(decode_record<Address>(encoded_address).ip)) {
+      if (node->is_available() &&
           (near_node == nullptr || node->reserved_bytes < near_node->reserved_bytes)) {
         near_node = node;
       }
@@ -165,14 +164,26 @@ void VolumeCreator::advance_creation(const QualifiedName& name) {
   const Volume* volume = find_volume();
   if (creation.waiters.empty() && (volume == nullptr || volume->phase == control::PHASE_ACTIVE)) {
     creations_.erase(entry);
-  } else if (!context_.timers.is_pending(retry_timer_)) {
-    retry_timer_ = context_.timers.schedule(kRetryInterval, [this] { advance_all_creations(); });
+  } else if (volume == nullptr || std::ranges::any_of(volume->replicas, has_failed_node)) {
+    creation.next_check_time = {};
   }
+  schedule_retry();
 }
 
 void VolumeCreator::advance_all_creations() {
-  for (auto entry = creations_.begin(); entry != creations_.end();) {
-    advance_creation(QualifiedName((entry++)->first));
+  const Time now = context_.runtime.get_time();
+  clock_.advance(now);
+  for (auto next = creations_.begin(); next != creations_.end();) {
+    if (const auto entry = next++; now >= entry->second.next_check_time) {
+      advance_creation(QualifiedName(entry->first));
+    }
+  }
+  schedule_retry();
+}
+
+void VolumeCreator::schedule_retry() {
+  if (!creations_.empty() && !context_.timers.is_pending(retry_timer_)) {
+    retry_timer_ = context_.timers.schedule(kRetryInterval, [this] { advance_all_creations(); });
   }
 }
 
@@ -387,6 +398,7 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
     context_.send_creation(added, replica);
   }
   creation.plan_time = now;
+  creation.next_check_time = now + context_.tuning.create_timeout;
   creation.report_deadline.reset();
 }
 

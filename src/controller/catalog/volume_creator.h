@@ -43,6 +43,7 @@ class VolumeCreator {
   struct Creation {
     std::vector<Waiter> waiters;
     Time plan_time;
+    Time next_check_time{};  // Until then, only reports and changes of its nodes advance it.
     // On clock_. A node of the plan that has not reported its replica by then is suspect.
     std::optional<Duration> report_deadline;
   };
@@ -66,6 +67,7 @@ class VolumeCreator {
   void expire_waiters(Creation& creation, const QualifiedName& name);
   [[nodiscard]] Error describe_placement_failure(const control::CreateVolumeRequest& request);
   void advance_all_creations();
+  void schedule_retry();
 
   ControllerContext& context_;
   ClusterState& state_;

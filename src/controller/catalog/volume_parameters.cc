@@ -31,27 +31,29 @@ void shrink_reservation(ClusterState& state, Volume& volume) {
   const auto is_leaving = [&](const PlacedReplica& replica) {
     return volume.is_removed(replica) || replica.is_destroyed() || replica.node->is_dead_or_gone();
   };
-  const bool has_replica = !std::ranges::all_of(volume.replicas, is_leaving);
-  const bool is_imminent =
-      has_replica && std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
-        return is_leaving(replica) || (replica.is_voter() && replica.is_reachable());
-      });
-  if (volume.is_shrinking != is_imminent) {
-    state.update_volume(volume, [&] { volume.is_shrinking = is_imminent; });
-  }
-  if (!has_replica) {
+  const auto has_all_replicas = [&](const auto& predicate) {
+    return !std::ranges::all_of(volume.replicas, is_leaving) &&
+           std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
+             return is_leaving(replica) || predicate(replica);
+           });
+  };
+  const auto has_applied_seal = [](const PlacedReplica& replica) {
+    return replica.observation && replica.observation->is_sealed &&
+           replica.observation->is_complete;
+  };
+  if (!has_all_replicas(has_applied_seal)) {
+    const bool is_imminent = has_all_replicas(
+        [](const PlacedReplica& replica) { return replica.is_voter() && replica.is_reachable(); });
+    if (volume.is_shrinking != is_imminent) {
+      state.update_transient_fields(volume, [&] { volume.is_shrinking = is_imminent; });
+    }
     return;
   }
   std::uint64_t stored_bytes = kPageSize;
   for (const PlacedReplica& replica : volume.replicas) {
-    if (is_leaving(replica)) {
-      continue;
+    if (!is_leaving(replica)) {
+      stored_bytes = std::max(stored_bytes, replica.observation->used_bytes);
     }
-    const std::optional<Observation>& observation = replica.observation;
-    if (!observation || !observation->is_sealed || !observation->is_complete) {
-      return;
-    }
-    stored_bytes = std::max(stored_bytes, observation->used_bytes);
   }
   state.update_volume(volume, [&] {
     volume.is_shrinking = false;
@@ -161,6 +163,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     shrink_reservation(context.state, volume);
   }
   const QualifiedName* key = context.state.get_caches().find_key(volume.volume_id);
+  bool has_stored_change = false;
   for (PlacedReplica& replica : volume.replicas) {
     const Node& node = *replica.node;
     if (!replica.is_reachable() || volume.is_removed(replica) || !node.accepts_commands()) {
@@ -178,7 +181,9 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
     }
     mark_rare_branch("root.update_replica");
     // The command waits for the commit of this change, so a deposed leader sends no old ttl.
-    context.state.allocate_sequence();
+    if (!std::exchange(has_stored_change, true)) {
+      context.state.allocate_sequence();
+    }
     control::NodeCommand command;
     command.mutable_update_replica()->set_volume_id(get_value(volume.volume_id));
     command.mutable_update_replica()->set_parameters(encode_record(get_replica_parameters(volume)));

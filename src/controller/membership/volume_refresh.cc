@@ -2,13 +2,25 @@
 
 namespace ramvol {
 
+void VolumeRefresh::request_report(Node& node, VolumeId volume_id) {
+  if (!node.is_gone() && !refresh_ids_.contains(node.incarnation)) {
+    refresh_ids_[node.incarnation] = membership_->request_refresh(node, volume_id);
+  }
+}
+
 void VolumeRefresh::request_reports(const Volume& volume) {
   for (const PlacedReplica& replica : volume.replicas) {
-    Node& node = *replica.node;
-    if (!node.is_gone() && !refresh_ids_.contains(node.incarnation)) {
-      refresh_ids_[node.incarnation] = membership_->request_refresh(node, volume.volume_id);
-    }
+    request_report(*replica.node, volume.volume_id);
   }
+}
+
+bool VolumeRefresh::await_leader_report(const Volume& volume) {
+  const PlacedReplica* leader = volume.find_replica(volume.leader_hint);
+  if (leader == nullptr || !leader->is_reachable()) {
+    return false;
+  }
+  request_report(*leader->node, volume.volume_id);
+  return !has_report(*leader);
 }
 
 bool VolumeRefresh::has_report(const PlacedReplica& replica) const {

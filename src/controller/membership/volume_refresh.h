@@ -16,6 +16,10 @@ class VolumeRefresh {
   // Asks each node of `volume` for a report, unless an earlier call has.
   void request_reports(const Volume& volume);
 
+  // Asks only the node of the last known leader, if that is connected. Returns whether its report
+  // has yet to arrive.
+  bool await_leader_report(const Volume& volume);
+
   // Returns whether `replica` has reported since, after all earlier commands to its node.
   [[nodiscard]] bool has_report(const PlacedReplica& replica) const;
 
@@ -24,6 +28,8 @@ class VolumeRefresh {
   [[nodiscard]] bool has_committed_state(const Volume& volume) const;
 
  private:
+  void request_report(Node& node, VolumeId volume_id);
+
   Membership* membership_;
   std::map<Incarnation, std::uint64_t> refresh_ids_;
 };

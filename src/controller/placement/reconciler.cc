@@ -89,11 +89,8 @@ void Reconciler::reconcile_volume(Volume& volume) {
       (volume.is_retired || has_outlived_loss(state_, volume, context_.runtime.get_time()))) {
     delete_expired_volume(state_, volume);
   }
-  if (!volume.lineage.ended_key().empty() && is_change_replicated(state_, volume.volume_id)) {
-    state_.update_volume(volume, [&] {
-      volume.lineage.clear_ended_key();
-      volume.lineage.clear_has_missed_key_end();
-    });
+  if (!volume.lineage.ended_key().empty()) {
+    clear_replicated_key_end(state_, volume);
   }
   // A layer keeps its replicas, of which the next leader would have no reports.
   if (volume.phase == control::PHASE_ACTIVE && !volume.lineage.unfenced_name().empty() &&

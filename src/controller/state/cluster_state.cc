@@ -60,6 +60,10 @@ std::size_t hash_request_key(TenantId tenant_id, const std::string& request_key)
   return std::hash<std::string>()(request_key) ^ get_value(tenant_id);
 }
 
+bool has_pending_key_end(const Volume& volume) {
+  return !volume.lineage.ended_key().empty() && !volume.replicas.empty();
+}
+
 void account_leader(Volume& volume, int sign) {
   if (const PlacedReplica* leader = volume.find_replica(volume.leader_hint)) {
     add_if(volume.phase != control::PHASE_DELETED, leader->node->leader_count, sign);
@@ -108,7 +112,7 @@ bool ClusterState::load_next_records() {
   if (has_all_records) {
     // The record of a layer may have followed that of its clone.
     const auto pinned_ids = std::views::keys(named_clone_counts_);
-    update_named_clone_flags({pinned_ids.begin(), pinned_ids.end()});
+    update_named_clone_flags(std::vector(pinned_ids.begin(), pinned_ids.end()));
     for (const auto& [layer_id, clone_ids] : clone_ids_by_layer_) {
       for (const VolumeId clone_id : clone_ids) {
         if (Volume& clone = volumes_.at(clone_id); clone.get_layer_ids().back() == layer_id) {
@@ -170,9 +174,8 @@ void ClusterState::load_volume(RecordLocation location, const control::VolumeRec
 }
 
 void ClusterState::store_cluster_record() {
-  control::RootRecord record;
-  *record.mutable_cluster() = record_;
-  store_.put_record(record_location_, record.SerializeAsString());
+  cluster_record_.SerializeToString(&record_bytes_);
+  store_.put_record(record_location_, record_bytes_);
 }
 
 void ClusterState::store_node(Node& node) {
@@ -209,8 +212,8 @@ void ClusterState::store_volume(Volume& volume) {
       stored.set_member_flags(*replica.member_flags);
     }
   }
-  volume_record_.SerializeToString(&volume_record_bytes_);
-  store_.put_record(volume.location, volume_record_bytes_);
+  volume_record_.SerializeToString(&record_bytes_);
+  store_.put_record(volume.location, record_bytes_);
 }
 
 void ClusterState::randomize_sequence(std::uint64_t random_bits) {
@@ -331,6 +334,15 @@ std::vector<Node*> ClusterState::find_nodes_by_address(const Address& address) {
   return nodes;
 }
 
+std::vector<Node*> ClusterState::find_nodes_by_ip(const IpAddress& ip) {
+  std::vector<Node*> nodes;
+  for (auto entry = nodes_by_address_.lower_bound({{ip, 0}, {}});
+       entry != nodes_by_address_.end() && entry->first.first.ip == ip; ++entry) {
+    nodes.push_back(entry->second);
+  }
+  return nodes;
+}
+
 Node& ClusterState::find_or_add_node(const Incarnation& incarnation, const Address& address) {
   if (Node* node = find_node(incarnation)) {
     return *node;
@@ -436,7 +448,7 @@ Volume* ClusterState::find_volume(VolumeId volume_id) {
 }
 
 Volume* ClusterState::find_volume_by_name(const QualifiedName& name) {
-  return find_pointer(volumes_by_name_, name);
+  return find_pointer(volumes_by_name_hash_, {name.tenant_id, name.name});
 }
 
 Volume* ClusterState::find_deleted_volume(const std::string& request_key,
@@ -466,7 +478,9 @@ Volume& ClusterState::add_volume(Volume volume) {
   RAMVOL_CHECK(volumes_by_id_.emplace(entry->first, &entry->second).second);
   account_volume(entry->second, 1);
   index_volume(entry->second);
-  update_named_clone_flags(entry->second.get_layer_ids());
+  if (entry->second.pins_layers()) {
+    update_named_clone_flags(entry->second.get_layer_ids());
+  }
   store_volume(entry->second);
   mark_dirty(entry->second);
   return entry->second;
@@ -489,10 +503,12 @@ void ClusterState::index_version(Volume& volume, int sign) {
   versions_by_size_.emplace(volume.indexed_version_bytes, volume.volume_id);
 }
 
-void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_nodes) {
+void ClusterState::index_names(Volume& volume) {
   const bool has_name = !volume.is_root() && volume.phase != control::PHASE_DELETED;
   if (volume.name_entry && (!has_name || (*volume.name_entry)->first.name != volume.get_name() ||
                             (*volume.name_entry)->first.tenant_id != volume.get_tenant_id())) {
+    const QualifiedName& name = (*volume.name_entry)->first;
+    volumes_by_name_hash_.erase({name.tenant_id, name.name});
     volumes_by_name_.erase(*std::exchange(volume.name_entry, std::nullopt));
   }
   if (has_name && !volume.name_entry) {
@@ -500,6 +516,7 @@ void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_
         volumes_by_name_.emplace(get_qualified_name(volume.label), &volume);
     RAMVOL_CHECK(is_new, "another volume has name={}", volume.get_name());
     volume.name_entry = entry;
+    volumes_by_name_hash_[{entry->first.tenant_id, entry->first.name}] = &volume;
   }
 
   const auto hash =
@@ -515,7 +532,46 @@ void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_
       deleted_request_keys_.emplace(*hash, volume.volume_id);
     }
   }
+}
 
+void ClusterState::index_keys(Volume& volume) {
+  const bool is_watching = volume.phase != control::PHASE_DELETED && !volume.lineage.is_published();
+  key_deletions_.set_watched_keys(
+      volume.get_tenant_id(), volume.volume_id,
+      (is_watching ? volume.lineage : control::Lineage::default_instance()).watched_keys(),
+      volume.watches);
+
+  auto& entry = volume.ended_version_entry;
+  if (entry && (!has_pending_key_end(volume) ||
+                std::get<QualifiedName>(**entry).name != volume.lineage.ended_key())) {
+    ended_versions_.erase(*std::exchange(entry, std::nullopt));
+  }
+  if (!entry && has_pending_key_end(volume)) {
+    entry = ended_versions_
+                .emplace(volume.qualify_name(volume.lineage.ended_key()), volume.key_end_sequence,
+                         volume.volume_id)
+                .first;
+  }
+}
+
+void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_nodes,
+                                const LayerIdList& previous_layer_ids) {
+  index_names(volume);
+  index_keys(volume);
+  if (const LayerIdList layer_ids = volume.get_layer_ids(); layer_ids != previous_layer_ids) {
+    for (const VolumeId layer_id : previous_layer_ids) {
+      std::set<VolumeId>& clone_ids = clone_ids_by_layer_[layer_id];
+      if (clone_ids.erase(volume.volume_id); clone_ids.empty()) {
+        clone_ids_by_layer_.erase(layer_id);
+        if (Volume* layer = find_volume(layer_id)) {
+          mark_dirty(*layer);
+        }
+      }
+    }
+    for (const VolumeId layer_id : layer_ids) {
+      clone_ids_by_layer_[layer_id].insert(volume.volume_id);
+    }
+  }
   for (Node* node : previous_nodes) {
     if (std::ranges::count(volume.replicas, node, &PlacedReplica::node) == 0) {
       node->volume_ids.erase(volume.volume_id);
@@ -531,30 +587,15 @@ void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_
 void ClusterState::account_volume(Volume& volume, int sign) {
   tenants_.account_volume(volume, sign);
   index_version(volume, sign);
-  if (volume.phase != control::PHASE_DELETED && !volume.lineage.is_published()) {
-    for (const std::string& key : volume.lineage.watched_keys()) {
-      sign > 0 ? key_deletions_.add_watcher(volume.qualify_name(key), volume.volume_id)
-               : key_deletions_.remove_watcher(volume.qualify_name(key), volume.volume_id);
-    }
-  }
-  if (const std::string& key = volume.lineage.ended_key();
-      !key.empty() && !volume.replicas.empty()) {
-    add_if(volume.lineage.has_missed_key_end(), missed_key_end_count_, sign);
-    update_name_set(ended_versions_, key, volume, sign);
-  }
+  add_if(volume.lineage.has_missed_key_end() && has_pending_key_end(volume), missed_key_end_count_,
+         sign);
   if (const std::string& name = volume.lineage.unfenced_name();
       !name.empty() && !volume.replicas.empty()) {
     update_name_set(unfenced_volumes_, name, volume, sign);
   }
   account_leader(volume, sign);
-  for (const VolumeId layer_id : volume.get_layer_ids()) {
-    std::set<VolumeId>& clone_ids = clone_ids_by_layer_[layer_id];
-    if (sign > 0) {
-      clone_ids.insert(volume.volume_id);
-    } else if (clone_ids.erase(volume.volume_id); clone_ids.empty()) {
-      clone_ids_by_layer_.erase(layer_id);
-    }
-    if (volume.pins_layers()) {
+  if (volume.pins_layers()) {
+    for (const VolumeId layer_id : volume.get_layer_ids()) {
       std::size_t& named_clone_count = named_clone_counts_[layer_id];
       add_if(true, named_clone_count, sign);
       if (named_clone_count == 0) {
@@ -579,32 +620,35 @@ void ClusterState::account_volume(Volume& volume, int sign) {
   }
 }
 
-void ClusterState::update_named_clone_flags(const std::vector<VolumeId>& layer_ids) {
+void ClusterState::update_named_clone_flags(std::span<const VolumeId> layer_ids) {
   for (const VolumeId layer_id : layer_ids) {
     if (Volume* layer = find_volume(layer_id);
         layer != nullptr && layer->has_named_clone != named_clone_counts_.contains(layer_id)) {
-      account_volume(*layer, -1);
-      layer->has_named_clone = !layer->has_named_clone;
-      account_volume(*layer, 1);
+      update_transient_fields(*layer, [&] { layer->has_named_clone = !layer->has_named_clone; });
     }
   }
 }
 
-void ClusterState::update_volume(Volume& volume, const std::function<void()>& change) {
+void ClusterState::update_transient_fields(Volume& volume, absl::FunctionRef<void()> change) {
+  account_volume(volume, -1);
+  change();
+  account_volume(volume, 1);
+  mark_dirty(volume);
+}
+
+void ClusterState::update_volume(Volume& volume, absl::FunctionRef<void()> change) {
   const VolumeParameters previous_parameters = volume.parameters;
-  const std::vector<VolumeId> previous_layer_ids = volume.get_layer_ids();
+  const LayerIdList previous_layer_ids = volume.get_layer_ids();
+  const bool has_pinned_layers = volume.pins_layers();
   absl::InlinedVector<Node*, kMaxMembers> previous_nodes;
   std::ranges::transform(volume.replicas, std::back_inserter(previous_nodes), &PlacedReplica::node);
   account_volume(volume, -1);
   change();
   account_volume(volume, 1);
-  index_volume(volume, previous_nodes);
-  update_named_clone_flags(previous_layer_ids.empty() ? volume.get_layer_ids()
-                                                      : previous_layer_ids);
-  for (const VolumeId layer_id : previous_layer_ids) {
-    if (Volume* layer = find_volume(layer_id); layer && !clone_ids_by_layer_.contains(layer_id)) {
-      mark_dirty(*layer);
-    }
+  index_volume(volume, previous_nodes, previous_layer_ids);
+  if (has_pinned_layers || volume.pins_layers()) {
+    update_named_clone_flags(previous_layer_ids.empty() ? volume.get_layer_ids()
+                                                        : previous_layer_ids);
   }
   if (volume.parameters != previous_parameters) {
     for (PlacedReplica& replica : volume.replicas) {
@@ -622,8 +666,15 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId layer_id) const {
   return entry == clone_ids_by_layer_.end() ? kNone : entry->second;
 }
 
-std::vector<VolumeId> ClusterState::list_ended_version_ids(const QualifiedName& key) const {
-  return list_ids_with_name(ended_versions_, key);
+Volume* ClusterState::find_ended_version(const QualifiedName& key, std::uint64_t max_sequence,
+                                         const Volume* previous) {
+  const auto entry = previous != nullptr ? std::next(previous->ended_version_entry.value())
+                                         : ended_versions_.lower_bound({key, 0, {}});
+  if (entry == ended_versions_.end()) {
+    return nullptr;
+  }
+  const auto& [ended_key, sequence, volume_id] = *entry;
+  return ended_key == key && sequence <= max_sequence ? find_volume(volume_id) : nullptr;
 }
 
 std::vector<VolumeId> ClusterState::list_unfenced_volume_ids(const QualifiedName& name) const {
@@ -653,7 +704,20 @@ void ClusterState::erase_volume(Volume& volume) {
   volumes_.erase(VolumeId(volume.volume_id));
 }
 
+void ClusterState::watch_volume(VolumeId volume_id) {
+  if (Volume* volume = find_volume(volume_id)) {
+    volume->is_watched = true;
+  }
+}
+
+void ClusterState::notify_watchers(Volume& volume) {
+  if (std::exchange(volume.is_watched, false)) {
+    changed_volume_ids_.push_back(volume.volume_id);
+  }
+}
+
 void ClusterState::mark_dirty(Volume& volume) {
+  notify_watchers(volume);
   if (!std::exchange(volume.is_dirty, true)) {
     const bool is_active = volume.phase == control::PHASE_ACTIVE;
     dirty_volume_ids_[get_value(is_active ? WorkClass::kBulk : WorkClass::kForeground)].push_back(

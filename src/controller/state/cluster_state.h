@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <cstdint>
@@ -13,6 +14,8 @@
 #include <set>
 #include <span>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "base/feature_level.h"
 #include "controller/access/access_table.h"
@@ -114,6 +117,7 @@ class ClusterState {
   Node* find_node(const Incarnation& incarnation);
   Node* find_node_by_name(const std::string& name);
   std::vector<Node*> find_nodes_by_address(const Address& address);
+  std::vector<Node*> find_nodes_by_ip(const IpAddress& ip);
 
   // A new node has a name made from its incarnation, until it registers.
   Node& find_or_add_node(const Incarnation& incarnation, const Address& address);
@@ -156,13 +160,19 @@ class ClusterState {
 
   // `change` may modify anything but the id. Stores the record if it differs, and marks the volume
   // as dirty.
-  void update_volume(Volume& volume, const std::function<void()>& change);
+  void update_volume(Volume& volume, absl::FunctionRef<void()> change);
+
+  // `change` may modify only fields that are not stored. Marks the volume as dirty.
+  void update_transient_fields(Volume& volume, absl::FunctionRef<void()> change);
 
   // Returns the volumes that have `layer_id` in their list of layers.
   [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
 
-  // Returns the earlier versions of `key` whose replicas may not know of their end yet.
-  [[nodiscard]] std::vector<VolumeId> list_ended_version_ids(const QualifiedName& key) const;
+  // Of the earlier versions of `key` whose replicas may not know of their end yet, returns the one
+  // that has ended next after `previous`, or first if that is null. Returns null if there is none
+  // up to the Volume::key_end_sequence `max_sequence`.
+  Volume* find_ended_version(const QualifiedName& key, std::uint64_t max_sequence,
+                             const Volume* previous);
   // Returns whether a change of a key was acknowledged while it had such a version.
   [[nodiscard]] bool has_missed_key_change() const { return missed_key_end_count_ > 0; }
 
@@ -204,6 +214,12 @@ class ClusterState {
   }
   Volume* take_dirty_volume(WorkClass work_class);  // Returns null if there is none.
 
+  // After the next notify_watchers() of the volume, take_changed_volume_ids() returns it one time.
+  // mark_dirty() includes that call.
+  void watch_volume(VolumeId volume_id);
+  void notify_watchers(Volume& volume);
+  std::vector<VolumeId> take_changed_volume_ids() { return std::exchange(changed_volume_ids_, {}); }
+
   // Returns what a replica of the root group takes from its node's capacity.
   [[nodiscard]] std::uint64_t get_root_bytes() const {
     return get_reservation_bytes(store_.get_stored_bytes());
@@ -213,10 +229,13 @@ class ClusterState {
   // `sign` is 1 to add the node or volume to the indexes and totals, and -1 to take it out.
   void account_node(Node& node, int sign);
   void account_volume(Volume& volume, int sign);
-  // Updates only the entries that have changed, because each costs several cache misses.
-  // `previous_nodes` are those of its replicas before the change.
-  void index_volume(Volume& volume, std::span<Node* const> previous_nodes = {});
-  void update_named_clone_flags(const std::vector<VolumeId>& layer_ids);
+  // These update only the entries that have changed, because each costs several cache misses.
+  // `previous_nodes` and `previous_layer_ids` are the volume's before the change.
+  void index_volume(Volume& volume, std::span<Node* const> previous_nodes = {},
+                    const LayerIdList& previous_layer_ids = {});
+  void index_names(Volume& volume);
+  void index_keys(Volume& volume);
+  void update_named_clone_flags(std::span<const VolumeId> layer_ids);
   void index_version(Volume& volume, int sign);
   void load_node(RecordLocation location, const control::NodeRecord& record);
   void load_volume(RecordLocation location, const control::VolumeRecord& record);
@@ -228,7 +247,8 @@ class ClusterState {
   RecordStore& store_;
   std::uint64_t epoch_;
   std::size_t cell_size_;
-  control::ClusterRecord record_;
+  control::RootRecord cluster_record_;
+  control::ClusterRecord& record_ = *cluster_record_.mutable_cluster();
   RecordLocation record_location_;
   control::GrantorSet grantor_set_;
   RecordLocation grantor_set_location_;
@@ -246,14 +266,17 @@ class ClusterState {
   std::map<VolumeId, Volume> volumes_;
   absl::flat_hash_map<VolumeId, Volume*> volumes_by_id_;  // A lookup in volumes_ misses the cache.
   std::map<QualifiedName, Volume*> volumes_by_name_;
+  // The same for lookups. Its names point into the keys of volumes_by_name_.
+  absl::flat_hash_map<std::pair<TenantId, std::string_view>, Volume*> volumes_by_name_hash_;
   absl::btree_set<std::pair<std::size_t, VolumeId>>
       deleted_request_keys_;                                       // By hash_request_key().
   std::array<std::deque<VolumeId>, 2> dirty_volume_ids_;           // By WorkClass.
   std::map<VolumeId, std::set<VolumeId>> clone_ids_by_layer_;      // Has no empty sets.
   std::map<VolumeId, std::size_t> named_clone_counts_;             // By layer. Has no zeros.
-  std::set<std::pair<QualifiedName, VolumeId>> ended_versions_;    // By Lineage::ended_key.
   std::set<std::pair<QualifiedName, VolumeId>> unfenced_volumes_;  // By Lineage::unfenced_name.
+  EndedVersionIndex ended_versions_;
   std::size_t missed_key_end_count_ = 0;
+  std::vector<VolumeId> changed_volume_ids_;
   TtlClock ttl_clock_;
   CacheTable caches_{store_, ttl_clock_};
   TenantTable tenants_{store_};
@@ -264,7 +287,7 @@ class ClusterState {
 
   // store_volume() sets every field of these, and reuses their memory.
   control::RootRecord volume_record_;
-  std::string volume_record_bytes_;
+  std::string record_bytes_;
 };
 
 // Returns "<name>.<the first half of the incarnation>".

@@ -11,14 +11,26 @@ void KeyDeletions::load_record(RecordLocation location, const control::KeyDeleti
   unchecked_keys_.insert(key);
 }
 
-void KeyDeletions::add_watcher(const QualifiedName& key, VolumeId clone_id) {
-  watchers_.emplace(key, clone_id);
-}
-
-void KeyDeletions::remove_watcher(const QualifiedName& key, VolumeId clone_id) {
-  watchers_.erase({key, clone_id});
-  if (deletions_.contains(key)) {
-    unchecked_keys_.insert(key);
+void KeyDeletions::set_watched_keys(TenantId tenant_id, VolumeId clone_id,
+                                    const google::protobuf::RepeatedPtrField<std::string>& keys,
+                                    Watches& watches) {
+  const auto is_watch_of = [&](Watchers::iterator watch, const std::string& key) {
+    return watch->first.tenant_id == tenant_id && watch->first.name == key;
+  };
+  if (std::equal(watches.begin(), watches.end(), keys.begin(), keys.end(), is_watch_of)) {
+    return;
+  }
+  for (const auto watch : std::exchange(watches, {})) {
+    if (deletions_.contains(watch->first)) {
+      unchecked_keys_.insert(watch->first);
+    }
+    watchers_.erase(watch);
+  }
+  for (const std::string& key : keys) {
+    if (const auto [watch, is_new] = watchers_.emplace(QualifiedName{tenant_id, key}, clone_id);
+        is_new) {
+      watches.push_back(watch);
+    }
   }
 }
 

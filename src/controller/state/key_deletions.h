@@ -24,12 +24,17 @@ inline std::string make_generation_key(const std::string& name) { return "volume
 
 class KeyDeletions {
  public:
+  using Watchers = std::set<std::pair<QualifiedName, VolumeId>>;
+  using Watches = std::vector<Watchers::iterator>;  // Of one volume.
+
   explicit KeyDeletions(RecordStore& store) : store_(store) {}
 
   void load_record(RecordLocation location, const control::KeyDeletionRecord& record);
 
-  void add_watcher(const QualifiedName& key, VolumeId clone_id);
-  void remove_watcher(const QualifiedName& key, VolumeId clone_id);
+  // Makes the clone watch exactly `keys`. `watches` is from the previous call for that clone.
+  void set_watched_keys(TenantId tenant_id, VolumeId clone_id,
+                        const google::protobuf::RepeatedPtrField<std::string>& keys,
+                        Watches& watches);
 
   // Returns the volumes that watch `key` and have an id below `end_id`, in ascending order.
   [[nodiscard]] std::vector<VolumeId> list_watchers(const QualifiedName& key,
@@ -41,8 +46,7 @@ class KeyDeletions {
   // Returns whether `key`, which the clone watches, was deleted after the clone's creation.
   [[nodiscard]] bool is_deleted_since(const QualifiedName& key, VolumeId clone_id) const;
 
-  // Erases the deletions that no earlier clone watches any more. Call it in every poll, and not
-  // during the update of a volume, which removes its watches and adds them again.
+  // Erases the deletions that no earlier clone watches any more. Call it in every poll.
   void erase_unwatched_records();
 
  private:
@@ -55,7 +59,7 @@ class KeyDeletions {
 
   RecordStore& store_;
   std::map<QualifiedName, Deletion> deletions_;
-  std::set<std::pair<QualifiedName, VolumeId>> watchers_;
+  Watchers watchers_;
   std::set<QualifiedName> unchecked_keys_;  // Of the deletions that may have lost their watchers.
 };
 

@@ -26,8 +26,8 @@ bool lacks_change(const Volume& volume, const PlacedReplica& replica, bool has_k
 
 }  // namespace
 
-std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volume_id) {
-  std::vector<const Node*> nodes;
+OutdatedNodes list_outdated_nodes(ClusterState& state, VolumeId volume_id) {
+  OutdatedNodes nodes;
   if (const Volume* volume = state.find_volume(volume_id)) {
     for (const PlacedReplica& replica : volume->replicas) {
       if (replica.is_voter() && replica.node->is_only_removed()) {
@@ -49,6 +49,17 @@ std::vector<const Node*> list_outdated_nodes(ClusterState& state, VolumeId volum
 
 bool is_change_replicated(ClusterState& state, VolumeId volume_id) {
   return list_outdated_nodes(state, volume_id).size() <= kReplicaCount / 2;
+}
+
+bool clear_replicated_key_end(ClusterState& state, Volume& version) {
+  if (!is_change_replicated(state, version.volume_id)) {
+    return false;
+  }
+  state.update_volume(version, [&] {
+    version.lineage.clear_ended_key();
+    version.lineage.clear_has_missed_key_end();
+  });
+  return true;
 }
 
 bool is_unfenced(ClusterState& state, const Volume& volume) {

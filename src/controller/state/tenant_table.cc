@@ -82,10 +82,19 @@ const Tenant* TenantTable::find_tenant_by_name(const std::string& name) const {
 void TenantTable::account_volume(const Volume& volume, int sign) {
   if (!volume.is_root() && volume.phase != control::PHASE_DELETED) {
     add_volume_usage(total_usage_, volume, sign);
-    update_tenant(volume.get_tenant_id(), [&](Tenant& tenant) {
+    const auto change = [&](Tenant& tenant) {
       add_volume_usage(tenant.usage, volume, sign);
       tenant.unreferenced_layer_ids.erase(volume.volume_id);
-    });
+    };
+    // The name of a tenant that is not deleted stays in its index.
+    if (const auto entry = tenants_.find(volume.get_tenant_id());
+        entry != tenants_.end() && !entry->second.record.is_deleted()) {
+      index_usage(entry->second, /*is_added=*/false);
+      change(entry->second);
+      index_usage(entry->second, /*is_added=*/true);
+    } else {
+      update_tenant(volume.get_tenant_id(), change);
+    }
   }
 }
 
@@ -103,11 +112,9 @@ Tenant& TenantTable::update_tenant(TenantId tenant_id, absl::FunctionRef<void(Te
 }
 
 void TenantTable::index_tenant(const Tenant& tenant, bool is_added) {
-  const UsageIndex::value_type usage_entry{tenant.usage.reserved_bytes, tenant.get_id()};
+  index_usage(tenant, is_added);
   if (!is_added) {
     tenants_by_name_.erase(tenant.get_name());
-    volume_holders_.erase(usage_entry);
-    cache_holders_.erase(usage_entry);
     total_eviction_count_ -= tenant.record.eviction_count();
     return;
   }
@@ -115,13 +122,22 @@ void TenantTable::index_tenant(const Tenant& tenant, bool is_added) {
     RAMVOL_CHECK(tenants_by_name_.emplace(tenant.get_name(), &tenant).second,
                  "another tenant has name={}", tenant.get_name());
   }
+  total_eviction_count_ += tenant.record.eviction_count();
+}
+
+void TenantTable::index_usage(const Tenant& tenant, bool is_added) {
+  const UsageIndex::value_type usage_entry{tenant.usage.reserved_bytes, tenant.get_id()};
+  if (!is_added) {
+    volume_holders_.erase(usage_entry);
+    cache_holders_.erase(usage_entry);
+    return;
+  }
   if (tenant.usage.volume_count != 0) {
     volume_holders_.insert(usage_entry);
   }
   if (tenant.usage.cache_bytes != 0) {
     cache_holders_.insert(usage_entry);
   }
-  total_eviction_count_ += tenant.record.eviction_count();
 }
 
 }  // namespace ramvol

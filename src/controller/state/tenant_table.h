@@ -87,6 +87,7 @@ class TenantTable {
   // Applies `change` to the tenant, which is added if necessary, and updates the indexes.
   Tenant& update_tenant(TenantId tenant_id, absl::FunctionRef<void(Tenant&)> change);
   void index_tenant(const Tenant& tenant, bool is_added);
+  void index_usage(const Tenant& tenant, bool is_added);
 
   RecordStore& store_;
   std::map<TenantId, Tenant> tenants_;

@@ -17,10 +17,14 @@ Member make_member(const PlacedReplica& replica, std::uint16_t flags) {
 
 }  // namespace
 
-std::vector<VolumeId> Volume::get_layer_ids() const {
-  return phase == control::PHASE_DELETED || parameters.layer_count == 0
-             ? std::vector<VolumeId>()
-             : decode_volume_ids(lineage.layer_ids());
+LayerIdList Volume::get_layer_ids() const {
+  LayerIdList layer_ids;
+  if (phase != control::PHASE_DELETED && parameters.layer_count != 0) {
+    for (const std::uint64_t layer_id : lineage.layer_ids()) {
+      layer_ids.push_back(VolumeId{layer_id});
+    }
+  }
+  return layer_ids;
 }
 
 const PlacedReplica* Volume::find_replica(ReplicaId replica_id) const {

@@ -8,10 +8,13 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/timer_queue.h"
+#include "controller/state/key_deletions.h"
 #include "controller/state/node.h"
 #include "controller/state/qualified_name.h"
 
@@ -72,6 +75,11 @@ struct PlacedReplica {
 // Removed replicas on silent nodes accumulate in a volume's record, which has to fit into a page.
 inline constexpr std::size_t kMaxRecordedReplicaCount = 32;
 
+using LayerIdList = absl::InlinedVector<VolumeId, 4>;
+
+// By Lineage::ended_key and Volume::key_end_sequence.
+using EndedVersionIndex = std::set<std::tuple<QualifiedName, std::uint64_t, VolumeId>>;
+
 struct Volume {
   VolumeId volume_id{};
   control::VolumeLabel label;
@@ -90,6 +98,8 @@ struct Volume {
   RecordLocation location;
   // Its entries in the indexes of ClusterState.
   std::optional<std::map<QualifiedName, Volume*>::iterator> name_entry;
+  std::optional<EndedVersionIndex::iterator> ended_version_entry;
+  KeyDeletions::Watches watches;
   std::optional<std::size_t> request_key_hash;
   ReplicaId leader_hint{};
   RaftTerm raft_term{};  // The highest for which a replica has reported a leader.
@@ -104,10 +114,13 @@ struct Volume {
   bool is_shrinking = false;       // Sealed, and about to give back most of its reservation.
   std::optional<std::uint64_t> live_bytes;  // See VolumeSummary::used_bytes.
   std::uint64_t indexed_version_bytes = 0;  // See ClusterState::get_versions_by_size().
+  // The cluster's next sequence when this leader ended its key. 0 if an earlier leader did.
+  std::uint64_t key_end_sequence = 0;
   std::optional<Time> use_time;
   std::optional<control::VolumeState> own_state;  // Without its layers'.
   bool is_stalled = false;       // Has had no leader for a while, so its copies make no progress.
   bool is_dirty = false;         // Queued for reconciliation.
+  bool is_watched = false;       // See ClusterState::watch_volume().
   bool has_abort_timer = false;  // See schedule_output_abort().
   // This leader has answered the publication of the output with success.
   bool has_answered_publication = false;
@@ -151,7 +164,7 @@ struct Volume {
   }
 
   // Returns the layers to which it refers: none once it is deleted.
-  [[nodiscard]] std::vector<VolumeId> get_layer_ids() const;
+  [[nodiscard]] LayerIdList get_layer_ids() const;
 
   // Returns null if no replica has `replica_id`.
   [[nodiscard]] const PlacedReplica* find_replica(ReplicaId replica_id) const;
