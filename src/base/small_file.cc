@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -15,11 +16,14 @@ namespace ramvol {
 
 Result<std::string> read_small_file(const std::filesystem::path& path, std::string_view description,
                                     std::size_t max_bytes) {
-  std::string content(max_bytes + 1, '\0');
+  std::string content;
   std::FILE* file = std::fopen(path.c_str(), "re");
   int errno_value = errno;
   if (file != nullptr) {
-    content.resize(std::fread(content.data(), 1, content.size(), file));
+    std::array<char, BUFSIZ> buffer{};
+    while (content.size() <= max_bytes && std::feof(file) == 0 && std::ferror(file) == 0) {
+      content.append(buffer.data(), std::fread(buffer.data(), 1, buffer.size(), file));
+    }
     errno_value = std::ferror(file) != 0 ? errno : 0;
     std::fclose(file);
   }

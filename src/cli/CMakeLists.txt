@@ -14,6 +14,10 @@ ramvol_add_library(cli
 
 add_executable(ramvol main.cc)
 target_link_libraries(ramvol ramvol_cli)
+# The dynamic linker searches the libraries in this order, and these three define most symbols. With
+# -z now, the forked helpers of a job bind none again. See journal/measurements/job-fixed-cost.md.
+target_link_options(ramvol PRIVATE LINKER:-z,now
+                    LINKER:--push-state,--no-as-needed,-lcrypto,-lstdc++,-lc,--pop-state)
 
 add_executable(ramvol-monitor monitor_main.cc)
 target_link_libraries(ramvol-monitor ramvol_monitor ramvol_cli)

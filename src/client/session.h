@@ -46,6 +46,7 @@ class Session final : public ClockedVolumeIo, public std::enable_shared_from_thi
   Duration get_remaining_time() override;
   Duration estimate_volume_time() override;
   [[nodiscard]] bool has_readers() const override { return has_readers_; }
+  [[nodiscard]] bool has_seen_seal() const override { return sealed_index_ > 0; }
   ReaderSessionIo* get_reader_session_io() override { return readers_.get(); }
 
  private:

@@ -29,18 +29,18 @@ Result<bool> probe_dead_mount(const fs::path& directory) {
 }  // namespace
 
 Result<void> DirectoryGuard::reserve_directories(const std::vector<fs::path>& directories) {
-  Result<void> result;
-  for (const fs::path& directory : directories) {
-    result = locks_.try_lock_directory(directory)
-                 ? check_directory(directory)
-                 : make_error(ErrorCode::kBusy,
-                              "another process is about to mount a volume on, above or below "
-                              "directory={}",
-                              directory.string());
-    if (!result) {
-      release_directories();
-      break;
-    }
+  const auto busy_directory = std::ranges::find_if_not(
+      directories,
+      [this](const fs::path& directory) { return locks_.try_lock_directory(directory); });
+  Result<void> result =
+      busy_directory == directories.end()
+          ? check_directories(directories)
+          : make_error(ErrorCode::kBusy,
+                       "another process is about to mount a volume on, above or below "
+                       "directory={}",
+                       busy_directory->string());
+  if (!result) {
+    release_directories();
   }
   return result;
 }
@@ -82,26 +82,29 @@ Result<void> DirectoryGuard::remove_unused_mount(const MountEntry& mount,
 
 // The removal of a mount can uncover another one. No path leads through a dead mount, so the
 // outermost is removed first. That detaches those inside it, so none of them may have an owner.
-Result<void> DirectoryGuard::check_directory(const fs::path& directory) {
+Result<void> DirectoryGuard::check_directories(const std::vector<fs::path>& directories) {
   const auto get_rank = [this](const MountEntry& mount) {
     return locks_.find_owner(mount) ? 0 : mount.directory.native().size();
   };
-  while (true) {
-    const MountTable table;
-    RAMVOL_RETURN_IF_ERROR(check_enclosing_job(table, directory));
-    checked_mounts_ = table.list_volumes(directory);
+  std::optional<MountTable> table(std::in_place);
+  for (auto directory = directories.begin(); directory != directories.end();) {
+    RAMVOL_RETURN_IF_ERROR(check_enclosing_job(*table, *directory));
+    checked_mounts_ = table->list_volumes(*directory);
     const MountEntry* obstacle = nullptr;
     for (const MountEntry& mount : checked_mounts_) {
-      if (is_within_directory(mount.directory, directory) && !table.is_covered(mount.mount_id) &&
+      if (is_within_directory(mount.directory, *directory) && !table->is_covered(mount.mount_id) &&
           (obstacle == nullptr || get_rank(mount) < get_rank(*obstacle))) {
         obstacle = &mount;
       }
     }
     if (obstacle == nullptr) {
-      return {};
+      ++directory;
+      continue;
     }
-    RAMVOL_RETURN_IF_ERROR(remove_unused_mount(*obstacle, directory));
+    RAMVOL_RETURN_IF_ERROR(remove_unused_mount(*obstacle, *directory));
+    table.emplace();
   }
+  return {};
 }
 
 // Propagation can give one file system several entries. The user of a plain mount sees it in the

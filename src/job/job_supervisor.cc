@@ -1,7 +1,9 @@
 #include "job/job_supervisor.h"
 
 #include <grp.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -142,7 +144,14 @@ class JobSupervisor {
   // Returns whether a child remains.
   bool reap_children() {
     const bool was_command_running = is_command_running();
+    const std::size_t failure_count = reaper_->get_failures().size();
     const bool has_child = reaper_->reap_children();
+    // An unread message wakes it too, and a full queue would drop later ones.
+    if (int unread_bytes = 0; reaper_->get_failures().size() > failure_count &&
+                              ioctl(socket_.get(), SIOCOUTQ, &unread_bytes) == 0 &&
+                              unread_bytes == 0) {
+      send_job_message(socket_, {MessageType::kOrphanFailed});
+    }
     if (const std::optional<CommandExit>& exit = reaper_->get_command_exit();
         exit && was_command_running) {
       send_job_message(

@@ -49,8 +49,11 @@ struct JobMessage {
     // These two have the records of all descendants, from before any signal.
     kActivitySampled,        // Has 1 if a descendant is active, and else 0.
     kDescendantsTerminated,  // Has the number of descendants that got their first SIGTERM.
-    kDescendantsFailed,      // Has some records of the orphans that failed. Precedes kAllExited.
-    kDescendantsStopped,     // Has the number of such messages so far.
+    // Only wakes `ramvol run`, whose next read of a staged directory's changes then shows that the
+    // later ones are not those of the orphan.
+    kOrphanFailed,
+    kDescendantsFailed,   // Has some records of the orphans that failed. Precedes kAllExited.
+    kDescendantsStopped,  // Has the number of such messages so far.
     // Precedes that message if a descendant may have run beyond the lease. Has 1 if it has run
     // since the previous such message, whose kResumeDescendants is then void.
     kStopWasLate,

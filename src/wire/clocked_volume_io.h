@@ -29,6 +29,9 @@ class ClockedVolumeIo : public VolumeIo {
   // Returns whether a reader was attached at this writer's grant or latest renewal.
   [[nodiscard]] virtual bool has_readers() const = 0;
 
+  // Returns whether a replica has shown the seal. Performs no I/O.
+  [[nodiscard]] virtual bool has_seen_seal() const { return false; }
+
   // Without `min_log_index`, the same as read_async(). With it, the result may be of any log index
   // from that one on, and confirms no attachment, which saves the round trip to a second voter. It
   // suits a caller that knows of no later write to the extents.

@@ -1,24 +1,36 @@
 """What wakes the threads of an idle `ramvol run`: only the events that can affect its job."""
 
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import psutil
 import pytest
 
-from harness.files import requires_root
+from harness.files import requires_root, requires_staging
 from harness.programs import RAMVOL, run_command
 from harness.waiting import wait_until
 
 pytestmark = requires_root
 
+# Prints how often the first thread of a process has slept during 300 changes of the mount table.
+MOUNT_SCRIPT = """
+import ctypes, psutil, sys, time
+libc, path, process = ctypes.CDLL(None), sys.argv[1].encode(), psutil.Process(int(sys.argv[2]))
+initial_count = process.num_ctx_switches().voluntary
+for index in range(300):
+    assert (libc.umount(path) if index % 2 else libc.mount(b"none", path, b"tmpfs", 0, None)) == 0
+    time.sleep(0.001)
+print(process.num_ctx_switches().voluntary - initial_count)
+"""
 
-def start_job(cluster, directory, setup_script="true"):
+
+def start_job(cluster, directory, setup_script="true", source_option="--volume", size="4MiB"):
     """Start a job in a mount namespace of its own. It ends when its stdin is closed."""
     process, log_path = cluster.spawn(
         "--mount", "sh", "-ec", f'{setup_script}; exec "$@"', "sh", RAMVOL, "run", "--async",
-        "--volume", f"job:{directory}:size=4MiB", "--", "sh", "-c", "echo started; cat",
+        source_option, f"job:{directory}:size={size}", "--", "sh", "-c", "echo started; cat",
         program=Path("/usr/bin/unshare"), stdin=subprocess.PIPE)
     wait_until(lambda: "started" in log_path.read_text(), "the command started")
     return process, log_path
@@ -43,11 +55,10 @@ def count_sleeps(thread):
 
 def test_other_mounts_do_not_wake_the_event_loop(start_cluster, tmp_path):
     process, _ = start_job(start_cluster(3), tmp_path / "job")
-    initial_count = count_sleeps(process)
-    script = "for index in $(seq 150); do mount --mkdir -t tmpfs none $0; umount $0; done"
-    run_command("nsenter", "--mount", "--target", process.pid, "sh", "-ec", script,
-                tmp_path / "other")
-    assert count_sleeps(process) - initial_count < 150  # Of 300 changes.
+    (tmp_path / "other").mkdir()
+    result = run_command("nsenter", "--mount", "--target", process.pid, sys.executable, "-c",
+                         MOUNT_SCRIPT, tmp_path / "other", process.pid)
+    assert int(result.stdout) < 150  # Of 300 changes.
     process.communicate(timeout=30)
     assert process.returncode == 0
 
@@ -57,10 +68,19 @@ def test_watcher_of_local_directories_has_no_timer(start_cluster, tmp_path):
     if not set(types.split()) <= {b"btrfs", b"ext2/ext3", b"overlayfs", b"tmpfs", b"xfs"}:
         pytest.skip("another machine could rename an ancestor of tmp_path")
     process, _ = start_job(start_cluster(3), tmp_path / "job")
-    watcher = wait_for_sleeping_watcher(process)
-    initial_count = count_sleeps(watcher)
+    call_path = Path(f"/proc/{wait_for_sleeping_watcher(process).pid}/syscall")
+    wait_until(lambda: call_path.read_text().split()[2:4] == ["0x3", "0x0"],
+               "ppoll() has three descriptors and no timeout")
+
+
+@requires_staging
+def test_empty_staged_output_is_not_polled(start_cluster, tmp_path):
+    process, _ = start_job(start_cluster(3, "768MiB"), tmp_path / "job", source_option="--output",
+                           size="256MiB")
+    assert " - tmpfs ramvol:" in Path(f"/proc/{process.pid}/mountinfo").read_text()
+    start_time, initial_count = time.monotonic(), count_sleeps(process)
     time.sleep(1)
-    assert count_sleeps(watcher) - initial_count < 5
+    assert count_sleeps(process) - initial_count < 50 * (time.monotonic() - start_time)
 
 
 @pytest.mark.parametrize("mounted_name, renamed_name", [

@@ -23,6 +23,17 @@ bool has_reached_limit(TmpfsCounts usage, TmpfsCounts limits) {
   return usage.page_count >= limits.page_count || usage.inode_count >= limits.inode_count;
 }
 
+// The limits must be updated before stores have filled half of the free pages. An empty tmpfs has
+// no file to map.
+Time compute_idle_poll_time(Time poll_time, const TmpfsState& state) {
+  constexpr Duration kMinPageStoreTime = 500ns;  // 8 GB/s.
+  const auto free_page_count =
+      static_cast<std::int64_t>(state.limits.page_count - state.usage.page_count);
+  return state.usage.inode_count == 1
+             ? kNever
+             : poll_time + std::max(kStagingPollInterval, free_page_count / 2 * kMinPageStoreTime);
+}
+
 Result<void> make_outside_writer_error(const std::string& directory) {
   return make_error(ErrorCode::kSystem,
                     "directory={} may be incomplete: a process outside the job still wrote to it",
@@ -85,16 +96,19 @@ Result<void> StagedDirectory::prepare() {
   return importer_->start_import(*source_);
 }
 
+// While the monitor is watched, every change wakes the loop, except a store to a mapping.
 Time StagedDirectory::poll() {
   is_activity_current_ = false;
-  if (const Time now = loop_.get_time(); now >= poll_time_ + kStagingPollInterval) {
-    poll_time_ = read_boot_clock();
-    read_changes(poll_time_);
-    watch_first_change();
-    update_limits();
-    check_volume();
+  if (loop_.get_time() < poll_time_ + kStagingPollInterval) {
+    return poll_time_ + kStagingPollInterval;
   }
-  return poll_time_ + kStagingPollInterval;
+  poll_time_ = read_boot_clock();
+  read_changes(poll_time_);
+  watch_first_change();
+  const TmpfsState state = update_limits();
+  check_volume();
+  return is_monitor_watched_ && !volume_error_ ? compute_idle_poll_time(poll_time_, state)
+                                               : poll_time_ + kStagingPollInterval;
 }
 
 // A short-lived writer can only be identified before it exits. One more read between two polls
@@ -154,7 +168,7 @@ void StagedDirectory::read_changes(Time change_time) const {
 }
 
 // If the job has meanwhile passed a new limit, the old limits stay, and those are safe too.
-void StagedDirectory::update_limits() {
+TmpfsState StagedDirectory::update_limits() {
   const auto [usage, limits] = mount_->read_state();
   const TmpfsCounts new_limits = compute_tmpfs_limits(volume_size_bytes_, usage);
   if (should_update_limits(usage, limits, new_limits) && mount_->set_limits(new_limits) &&
@@ -162,6 +176,7 @@ void StagedDirectory::update_limits() {
     read_changes(poll_time_);
     activity_.last_refusal_time = activity_.last_change_time;
   }
+  return {usage, limits};
 }
 
 // The job's result can no longer be saved, so its next write fails instead of its publication.

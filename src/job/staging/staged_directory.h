@@ -47,7 +47,8 @@ class StagedDirectory : public JobDirectory, private Poller {
   void watch_first_change();
   void stop_polling();
   void watch_refusals() const;
-  void update_limits();
+  // Returns the state before the update.
+  TmpfsState update_limits();
   void check_volume();
   void search_descendants(Time now) const;
   [[nodiscard]] Result<void> check_cancellation() const;

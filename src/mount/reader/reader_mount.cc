@@ -15,7 +15,9 @@ constexpr Duration kSessionEndTimeout = 500ms;
 }  // namespace
 
 Result<std::unique_ptr<MountBackend>> ReaderMount::create(const MountContext& context) {
-  Result<std::unique_ptr<PageWatchdog>> watchdog = PageWatchdog::start();
+  // The fork precedes the load, so that the child holds no copy of the metadata.
+  const bool is_sealed = dynamic_cast<const ClockedVolumeIo&>(*context.volume).has_seen_seal();
+  Result<std::unique_ptr<PageWatchdog>> watchdog = is_sealed ? nullptr : PageWatchdog::start();
   RAMVOL_RETURN_IF_ERROR(watchdog);
   auto file_system = std::make_unique<FileSystem>(
       context.volume,
@@ -26,6 +28,10 @@ Result<std::unique_ptr<MountBackend>> ReaderMount::create(const MountContext& co
   }));
   if (file_system->is_sealed()) {
     return std::make_unique<SealedMount>(context, std::move(file_system));
+  }
+  if (!*watchdog) {
+    watchdog = PageWatchdog::start();
+    RAMVOL_RETURN_IF_ERROR(watchdog);
   }
   return std::unique_ptr<MountBackend>(
       new ReaderMount(context, std::move(file_system), std::move(*watchdog)));
