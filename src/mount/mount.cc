@@ -12,7 +12,8 @@ namespace ramvol {
 
 Mount::Mount(EventLoop& loop, CallerAffinity& affinity, std::shared_ptr<VolumeIo> volume,
              MountOptions options, ErrorHandler error_handler)
-    : context_{loop, affinity, std::move(options), std::move(volume), std::move(error_handler)} {}
+    : context_{loop, affinity, std::move(options), std::move(volume), std::move(error_handler),
+               this} {}
 
 Mount::~Mount() { RAMVOL_CHECK(!backend_, "directory={}", context_.options.directory); }
 

@@ -48,8 +48,8 @@ Result<void> MountBackend::mount_directory(const fuse_lowlevel_ops& operations,
 }
 
 Result<void> MountBackend::watch_requests() {
-  RAMVOL_RETURN_IF_ERROR(
-      loop.watch_descriptor(session->get_descriptor(), [this] { handle_request(); }));
+  RAMVOL_RETURN_IF_ERROR(loop.watch_descriptor(
+      session->get_descriptor(), [this] { handle_request(); }, EPOLLIN, poller_));
   is_watching_requests_ = true;
   return {};
 }

@@ -26,6 +26,7 @@ struct MountContext {
   std::shared_ptr<VolumeIo> volume;
   // Called when operations start to fail because of the volume.
   std::function<void(const Error&)> error_handler;
+  Poller* poller = nullptr;  // The Mount, which calls MountBackend::poll().
 };
 
 // For how long the kernel may use a name or the attributes of a reply without another request.
@@ -84,7 +85,8 @@ class MountBackend {
       : loop(context.loop),
         affinity(context.affinity),
         options(context.options),
-        cache_timeouts(timeouts) {}
+        cache_timeouts(timeouts),
+        poller_(context.poller) {}
 
   // Creates `prefetcher` and `session`. Fills in the fields of `session_options` that `options` and
   // the attachment determine.
@@ -104,6 +106,7 @@ class MountBackend {
   }
 
  private:
+  Poller* poller_;
   bool is_watching_requests_ = false;
 };
 

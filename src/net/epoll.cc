@@ -46,33 +46,30 @@ Result<void> Epoll::create_timer() {
   return add_descriptor(timer_->get_descriptor(), {EventSource::kTimer, 0}, EPOLLIN | EPOLLET);
 }
 
-std::span<const epoll_event> Epoll::wait_for_events(Duration timeout) {
+std::span<const epoll_event> Epoll::wait_for_events(Time deadline) {
   if (++wait_count_ % kRingExpiryWaitCount == 0) {
     ring_poller_.enable_signals();
   }
-  if (timeout == Duration::zero()) {
+  const Time start_time = wake_time_ = read_boot_clock();
+  if (start_time >= deadline) {
     return collect_events();
   }
-  const Time start_time = read_boot_clock();
   spin_policy_.record_bulk_connections(
       bulk_connection_mask_.exchange(0, std::memory_order_relaxed));
   spin_policy_.set_inside_frame(has_partial_frame_.exchange(false, std::memory_order_relaxed));
-  const Duration spin_duration = std::min(spin_policy_.get_spin_duration(start_time), timeout);
+  const Duration spin_duration = spin_policy_.get_spin_duration(start_time);
   std::span<const epoll_event> events;
-  Time end_time = start_time;
   if (spin_duration > Duration::zero()) {
-    events = spin_for_events(start_time + spin_duration);
-    end_time = read_boot_clock();
-    polling_time_ += end_time - start_time;
+    events = spin_for_events(std::min(start_time + spin_duration, deadline));
+    wake_time_ = read_boot_clock();
+    polling_time_ += wake_time_ - start_time;
   }
   if (events.empty()) {
-    const Time deadline = start_time + std::min(timeout, kNever - start_time);
-    events = ring_poller_.enable_signals() && end_time < deadline ? sleep_for_events(deadline)
-                                                                  : collect_events();
-    end_time = read_boot_clock();
+    events = ring_poller_.enable_signals() && wake_time_ < deadline ? sleep_for_events(deadline)
+                                                                    : collect_events();
   }
-  wait_time_ += end_time - start_time;
-  spin_policy_.record_wait(end_time - start_time);
+  wait_time_ += wake_time_ - start_time;
+  spin_policy_.record_wait(wake_time_ - start_time);
   return events;
 }
 
@@ -97,9 +94,10 @@ std::span<const epoll_event> Epoll::spin_for_events(Time deadline) {
 std::span<const epoll_event> Epoll::sleep_for_events(Time deadline) {
   std::span<const epoll_event> events;
   do {
-    timer_->request_expiry(deadline, read_boot_clock());
+    timer_->request_expiry(deadline, wake_time_);
     events = collect_events(/*may_sleep=*/true);
-  } while (events.empty() && !timer_->is_set() && read_boot_clock() < deadline);
+    wake_time_ = read_boot_clock();
+  } while (events.empty() && !timer_->is_set() && wake_time_ < deadline);
   return events;
 }
 

@@ -47,12 +47,14 @@ class Epoll {
   // Needed before close(), because a forked child may keep the open file alive.
   void remove_descriptor(int descriptor);
 
-  // Must precede any wait with a timeout other than zero.
+  // Must precede any wait for a future deadline.
   Result<void> create_timer();
 
-  // Duration::max() means no timeout. The events are valid until the next call. May run
+  // Does not wait if `deadline` has passed. The events are valid until the next call. May run
   // concurrently with the other methods.
-  std::span<const epoll_event> wait_for_events(Duration timeout);
+  std::span<const epoll_event> wait_for_events(Time deadline);
+  // Returns when the last wait ended. Only for the thread that waits.
+  [[nodiscard]] Time get_wake_time() const { return wake_time_; }
 
   void set_polling_mode(PollingMode mode) { spin_policy_.set_mode(mode); }
   [[nodiscard]] Duration get_polling_time() const { return polling_time_; }
@@ -76,7 +78,7 @@ class Epoll {
  private:
   int control_descriptor(int operation, int descriptor, EventKey key, std::uint32_t events);
   std::span<const epoll_event> collect_events(bool may_sleep = false);
-  std::span<const epoll_event> sleep_for_events(Time deadline);
+  std::span<const epoll_event> sleep_for_events(Time deadline);  // Updates wake_time_.
   std::span<const epoll_event> spin_for_events(Time deadline);
 
   FileDescriptor descriptor_;
@@ -88,6 +90,7 @@ class Epoll {
   std::uint32_t wait_count_ = 0;
   Duration polling_time_{};
   Duration wait_time_{};
+  Time wake_time_;
   std::vector<epoll_event> events_;
 };
 

@@ -49,53 +49,74 @@ void EventLoop::add_listener(FileDescriptor listener, const Address& node_addres
 }
 
 Result<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> callback,
-                                         std::uint32_t events) {
+                                         std::uint32_t events, Poller* sole_poller) {
   RAMVOL_RETURN_IF_ERROR(epoll_->add_descriptor(
       descriptor, {EventSource::kDescriptor, static_cast<std::uint32_t>(descriptor)}, events));
-  descriptor_callbacks_[descriptor] = std::make_shared<std::function<void()>>(std::move(callback));
+  descriptor_watches_[descriptor] =
+      std::make_shared<DescriptorWatch>(DescriptorWatch{std::move(callback), sole_poller});
   return {};
 }
 
 void EventLoop::populate_output_rings() const { transport_->populate_output_rings(); }
 
 void EventLoop::unwatch_descriptor(int descriptor) {
-  if (descriptor_callbacks_.erase(descriptor) != 0) {
+  if (descriptor_watches_.erase(descriptor) != 0) {
     epoll_->remove_descriptor(descriptor);
   }
 }
 
 void EventLoop::run_once(Duration max_wait) {
-  handle_events(epoll_->wait_for_events(get_wait_timeout(max_wait)));
+  handle_events(epoll_->wait_for_events(get_wait_deadline(max_wait)));
 }
 
 void EventLoop::run_once(Duration max_wait, std::unique_lock<std::mutex>& lock) {
-  const Duration timeout = get_wait_timeout(max_wait);
+  const Time deadline = get_wait_deadline(max_wait);
   lock.unlock();
-  const std::span<const epoll_event> events = epoll_->wait_for_events(timeout);
+  const std::span<const epoll_event> events = epoll_->wait_for_events(deadline);
   lock.lock();
   handle_events(events);
 }
 
-Duration EventLoop::get_wait_timeout(Duration max_wait) {
+Time EventLoop::get_wait_deadline(Duration max_wait) const {
   RAMVOL_CHECK(!is_dispatching_, "run_once() was called from a callback");
-  return std::min(std::max(max_wait, Duration::zero()), get_time_until(get_deadline()));
+  if (max_wait == Duration::max()) {
+    return get_deadline();
+  }
+  const Time now = read_boot_clock();
+  return std::min(get_deadline(), now + std::min(max_wait, kNever - now));
 }
 
 void EventLoop::handle_events(std::span<const epoll_event> events) {
   is_dispatching_ = true;
+  Poller* sole_poller = nullptr;
   for (const epoll_event& event : events) {
     const EventKey key = Epoll::get_key(event);
     if (key.source != EventSource::kDescriptor) {
       transport_->handle_event(key, event.events);
-    } else if (const auto position = descriptor_callbacks_.find(static_cast<int>(key.id));
-               position != descriptor_callbacks_.end()) {
-      const auto callback = position->second;  // Survives unwatch_descriptor() in the callback.
-      (*callback)();
+    } else if (const auto position = descriptor_watches_.find(static_cast<int>(key.id));
+               position != descriptor_watches_.end()) {
+      const auto watch = position->second;  // Survives unwatch_descriptor() in the callback.
+      watch->callback();
+      sole_poller = events.size() == 1 ? watch->sole_poller : nullptr;
     }
   }
   transport_->finish_events();
+  const bool has_polled = sole_poller != nullptr && run_sole_poller(*sole_poller);
   is_dispatching_ = false;
-  run_pollers();
+  if (!has_polled) {
+    run_pollers();
+  }
+}
+
+// If that poller sends or requests a poll, the next iteration does not wait, and runs all pollers.
+bool EventLoop::run_sole_poller(Poller& poller) {
+  if (get_deadline() <= epoll_->get_wake_time() ||
+      std::ranges::find(pollers_, &poller) == pollers_.end()) {
+    return false;
+  }
+  const Time deadline = poller.poll();
+  poller_deadline_ = std::min(poller_deadline_, deadline);
+  return true;
 }
 
 void EventLoop::run_pollers() {

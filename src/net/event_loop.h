@@ -37,8 +37,11 @@ class EventLoop final : public Runtime {
 
   // Calls `callback` once per iteration while `descriptor` has one of epoll's `events` or an error.
   // The caller keeps the ownership, and calls unwatch_descriptor() before it closes the descriptor.
+  //
+  // With `sole_poller`, the callback gives no other poller any work without request_poll(). An
+  // iteration that has no other event and no expired deadline then runs only that poller.
   Result<void> watch_descriptor(int descriptor, std::function<void()> callback,
-                                std::uint32_t events = EPOLLIN);
+                                std::uint32_t events = EPOLLIN, Poller* sole_poller = nullptr);
   // May be called from any callback, including that of `descriptor`.
   void unwatch_descriptor(int descriptor);
 
@@ -104,17 +107,24 @@ class EventLoop final : public Runtime {
   bool is_local_address(const Address& address) override;
 
  private:
+  struct DescriptorWatch {
+    std::function<void()> callback;
+    Poller* sole_poller = nullptr;
+  };
+
   EventLoop(TransportOptions options, std::unique_ptr<net::Epoll> epoll, FileDescriptor wake_event);
 
-  Duration get_wait_timeout(Duration max_wait);
+  [[nodiscard]] Time get_wait_deadline(Duration max_wait) const;
   void handle_events(std::span<const epoll_event> events);
+  // Returns false without running `poller` if all pollers must run.
+  bool run_sole_poller(Poller& poller);
 
   std::unique_ptr<net::Epoll> epoll_;
   std::unique_ptr<net::Transport> transport_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_stop_requested_ = false;
 
-  absl::flat_hash_map<int, std::shared_ptr<std::function<void()>>> descriptor_callbacks_;
+  absl::flat_hash_map<int, std::shared_ptr<DescriptorWatch>> descriptor_watches_;
   std::vector<Poller*> pollers_;  // A removed poller is null until the end of run_pollers().
   Time poller_deadline_ = kNever;
   bool is_poll_requested_ = true;

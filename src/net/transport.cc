@@ -294,7 +294,7 @@ Transport::InputResult Transport::handle_background_events(Epoll& epoll) {
   const Time deadline = read_boot_clock() + kMaxBackgroundDuration;
   std::span<const epoll_event> events;
   do {
-    events = epoll.wait_for_events(Duration::zero());
+    events = epoll.wait_for_events(Time());
     has_events |= !events.empty();
     for (const epoll_event& event : events) {
       handle_connection_event(Epoll::get_key(event), event.events);

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/eventfd.h>
 
 #include <set>
 #include <thread>
@@ -103,6 +104,65 @@ TEST_F(EventLoopTest, WatchesDescriptorUntilItsCallbackUnwatchesIt) {
   }
   EXPECT_EQ(call_count, 2);
   EXPECT_EQ(loop_.watch_descriptor(-1, [] {}).error().code, ErrorCode::kSystem);
+}
+
+// The descriptor is always readable, like the device of a saturated mount.
+class SolePollerTest : public EventLoopTest {
+ protected:
+  void SetUp() override {
+    loop_.add_poller(other_poller_);
+    loop_.add_poller(sole_poller_);
+    loop_.run_pollers();
+    sole_poll_count_ = other_poll_count_ = 0;
+    ASSERT_TRUE(
+        loop_.watch_descriptor(descriptor_.get(), [this] { callback_(); }, EPOLLIN, &sole_poller_));
+  }
+
+  FileDescriptor descriptor_{eventfd(1, EFD_CLOEXEC)};
+  std::function<void()> callback_ = [] {};
+  int sole_poll_count_ = 0;
+  int other_poll_count_ = 0;
+  Time other_deadline_ = kNever;
+  FunctionPoller sole_poller_{[this] {
+    ++sole_poll_count_;
+    return kNever;
+  }};
+  FunctionPoller other_poller_{[this] {
+    ++other_poll_count_;
+    return other_deadline_;
+  }};
+};
+
+TEST_F(SolePollerTest, RunsNoOtherPoller) {
+  loop_.run_once();
+  loop_.run_once();
+  EXPECT_EQ(sole_poll_count_, 2);
+  EXPECT_EQ(other_poll_count_, 0);
+}
+
+TEST_F(SolePollerTest, RunsAllPollersAfterAnotherEventOrRequest) {
+  loop_.wake();
+  loop_.run_once();
+  EXPECT_EQ(other_poll_count_, 1);
+  callback_ = [this] { loop_.request_poll(); };
+  loop_.run_once();
+  EXPECT_EQ(other_poll_count_, 2);
+}
+
+TEST_F(SolePollerTest, KeepsTheDeadlineOfAnotherPoller) {
+  other_deadline_ = loop_.get_time() + 10ms;
+  loop_.run_pollers();
+  while (loop_.get_time() < other_deadline_) {
+    loop_.run_once();
+  }
+  loop_.run_once();
+  EXPECT_GE(other_poll_count_, 2);
+}
+
+TEST_F(SolePollerTest, DoesNotRunARemovedPoller) {
+  callback_ = [this] { loop_.remove_poller(sole_poller_); };
+  loop_.run_once();
+  EXPECT_EQ(sole_poll_count_, 0);
 }
 
 TEST_F(EventLoopTest, PollsBulkSenderAgainAfterItsQueueShrinks) {
