@@ -67,6 +67,15 @@ int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const 
   return writev(descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
+// libfuse would call write_reply(), which is only for the serving thread, and does more work.
+int send_invalidation(int descriptor, const fuse_notify_inval_inode_out& body) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE}, body};
+  return write(descriptor, &message, sizeof(message)) < 0 ? errno : 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FuseSession>> FuseSession::mount(EventLoop& loop, const Options& options,
@@ -181,7 +190,9 @@ Time FuseSession::poll() {
   for (const RetrievalCallback& callback : callbacks) {
     callback({});
   }
-  end_killed_requests();
+  if (interrupted_requests_.get_next_check_time() != kNever) {
+    end_killed_requests();
+  }
   const bool has_worked = (!postponed_requests_.empty() && handle_request()) || !callbacks.empty();
   return std::min(reply_thread_->poll(),
                   has_worked ? Time() : interrupted_requests_.get_next_check_time());
@@ -214,7 +225,7 @@ void FuseSession::fail_request(std::uint64_t request_id, int error) {
 
 // Fails only if the kernel has already dropped the inode or the mount.
 bool FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
-  return fuse_lowlevel_notify_inval_inode(session_, inode_id, /*off=*/-1, /*len=*/0) == 0;
+  return send_invalidation(get_descriptor(), {.ino = inode_id, .off = -1}) == 0;
 }
 
 // After a failure the kernel reads the remaining pages itself.
@@ -270,16 +281,10 @@ void FuseSession::raise_size(fuse_ino_t inode_id, std::uint64_t size) const {
   send_store(get_descriptor(), inode_id, size - 1, {nullptr, 1});
 }
 
-// libfuse would call write_reply(), which is only for the serving thread.
 int FuseSession::invalidate_pages(const Extent& range) const {
-  const struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out body;
-  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE},
-               {.ino = range.stream_id,
-                .off = static_cast<std::int64_t>(range.offset),
-                .len = static_cast<std::int64_t>(range.length)}};
-  return write(get_descriptor(), &message, sizeof(message)) < 0 ? errno : 0;
+  return send_invalidation(get_descriptor(), {.ino = range.stream_id,
+                                              .off = static_cast<std::int64_t>(range.offset),
+                                              .len = static_cast<std::int64_t>(range.length)});
 }
 
 // libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.

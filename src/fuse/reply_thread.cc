@@ -48,7 +48,7 @@ ReplyThread::~ReplyThread() {
 }
 
 void ReplyThread::record_request(const fuse_in_header& header, bool has_spare_cpu) {
-  has_new_request_ = true;
+  has_new_request_ = has_spare_cpu;  // Otherwise poll() need not read the clock.
   eligible_request_id_ = 0;
   if (!has_spare_cpu || !may_delay_reply(header.opcode) || last_poll_time_ < resume_time_) {
     return;

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <sstream>
+#include <charconv>
 #include <string>
 #include <thread>
 
@@ -53,26 +53,43 @@ std::string read_thread_file(pid_t thread_id, std::string_view name, std::string
   return {};
 }
 
+// Removes `prefix` and the number after it from the start of `text`. Returns false if either is
+// missing.
+template <typename Integer>
+bool consume_number(std::string_view& text, std::string_view prefix, int base, Integer& value) {
+  if (!text.starts_with(prefix)) {
+    return false;
+  }
+  const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), value, base);
+  text = {end, text.end()};
+  return error == std::errc();
+}
+
 }  // namespace
 
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running) {
-  std::istringstream text(read_thread_file(thread_id, "syscall", " 0x", is_running));
+  const std::string contents = read_thread_file(thread_id, "syscall", " 0x", is_running);
+  std::string_view text = contents;
+  const auto consume_register = [&text](std::uint64_t& value) {
+    return consume_number(text, " 0x", /*base=*/16, value);
+  };
   SystemCall call;
-  text >> call.number >> std::hex;
-  for (std::uint64_t& argument : call.arguments) {
-    text >> argument;
-  }
-  text >> call.stack_pointer;
-  return text ? std::optional(call) : std::nullopt;
+  return consume_number(text, "", /*base=*/10, call.number) &&
+                 std::ranges::all_of(call.arguments, consume_register) &&
+                 consume_register(call.stack_pointer)
+             ? std::optional(call)
+             : std::nullopt;
 }
 
 std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor) {
-  std::istringstream text(
-      read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor), "pos:"));
-  OpenFileState file{.has_lease = text.view().find(" LEASE ") != std::string_view::npos};
-  std::string label;
-  text >> label >> file.position >> label >> std::oct >> file.flags;
-  return text ? std::optional(file) : std::nullopt;
+  const std::string contents =
+      read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor), "pos:");
+  std::string_view text = contents;
+  OpenFileState file{.has_lease = text.find(" LEASE ") != std::string_view::npos};
+  return consume_number(text, "pos:\t", /*base=*/10, file.position) &&
+                 consume_number(text, "\nflags:\t", /*base=*/8, file.flags)
+             ? std::optional(file)
+             : std::nullopt;
 }
 
 std::optional<bool> has_stack_frame(pid_t thread_id, std::string_view text) {

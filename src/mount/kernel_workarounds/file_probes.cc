@@ -51,14 +51,6 @@ void FileProbes::drop_pages(InodeId inode_id, HelperThread::Completion completio
               std::move(completion));
 }
 
-void FileProbes::run_between_drops(InodeId inode_id, std::function<void()> handler) {
-  if (probes_.is_dropping_pages(inode_id)) {
-    deferred_handlers_.emplace_back(inode_id, std::move(handler));
-  } else {
-    handler();
-  }
-}
-
 Time FileProbes::poll() {
   for (auto& [inode_id, handler] : std::exchange(deferred_handlers_, {})) {
     run_between_drops(inode_id, std::move(handler));

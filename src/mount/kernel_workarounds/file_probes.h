@@ -38,7 +38,14 @@ class FileProbes {
 
   // Calls `handler` once no probe drops the pages of the inode. Each reply to another FUSE_GETATTR
   // and each write() would make that probe start again.
-  void run_between_drops(InodeId inode_id, std::function<void()> handler);
+  template <typename Handler>
+  void run_between_drops(InodeId inode_id, Handler handler) {
+    if (probes_.is_dropping_pages(inode_id)) {
+      deferred_handlers_.emplace_back(inode_id, std::move(handler));
+    } else {
+      handler();
+    }
+  }
 
   [[nodiscard]] bool is_private_directory_pending() const {
     return probes_.is_private_directory_pending();

@@ -15,14 +15,19 @@
 namespace ramvol {
 namespace {
 
-// Only a request that names no open file can be that of stat().
+// Only a request that names no open file can be that of stat(). Unless it waits, this allocates
+// nothing: the captures of `limit_size` fit into a std::function.
 void guard_status_query(const FuseRequest& request, InodeId inode_id, bool has_file_info,
                         bool has_confirmed) {
   WriterMount& mount = get_writer(request);
-  const auto limit_size = [=, &mount](const FileResult<FileStatus>& status) {
-    const FileCallback<FileStatus> send_status = request.make_callback(&FuseRequest::reply_status);
-    status && !has_file_info ? mount.size_limiter->limit_size(*status, send_status)
-                             : send_status(status);
+  const auto limit_size = [request, has_file_info](const FileResult<FileStatus>& status) {
+    SizeLimiter& limiter = *get_writer(request).size_limiter;
+    const FileCallback<FileStatus> send_status = [request](const FileResult<FileStatus>& result) {
+      result ? request.reply_status(*result) : request.reply_error(result.error());
+    };
+    status && !has_file_info && limiter.needs_limit(status->inode_id)
+        ? limiter.limit_size(*status, send_status)
+        : send_status(status);
   };
   const auto reply = [=] { query_status(request, inode_id, has_confirmed, limit_size); };
   if (!mount.file_system->check_failure()) {
@@ -33,7 +38,8 @@ void guard_status_query(const FuseRequest& request, InodeId inode_id, bool has_f
     mount.file_probes->run_between_drops(inode_id, reply);
   };
   // A read() names its file, and so does an lseek(), which holds the inode's lock.
-  has_file_info || mount.killed_writes->needs_new_attributes(inode_id)
+  (has_file_info || mount.killed_writes->needs_new_attributes(inode_id)) &&
+          mount.killed_writes->needs_repair(inode_id)
       ? mount.killed_writes->repair_queried_file(inode_id, request.get_thread_id(), schedule_reply)
       : schedule_reply();
 }
@@ -41,8 +47,14 @@ void guard_status_query(const FuseRequest& request, InodeId inode_id, bool has_f
 void handle_guarded_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_info) {
   const FuseRequest request(handle);
   const bool has_file_info = file_info != nullptr;
-  begin_status_query(request, inode_id, has_file_info,
-                     std::bind_front(guard_status_query, request, inode_id, has_file_info));
+  if (!begin_status_query(request, inode_id, has_file_info)) {
+    return;
+  }
+  const auto handler = std::bind_front(guard_status_query, request, inode_id, has_file_info);
+  const auto& path_calls = get_writer(request).path_calls;
+  path_calls && !has_file_info
+      ? path_calls->classify_request(request.get_thread_id(), inode_id, handler)
+      : handler(/*has_confirmed=*/false);
 }
 
 void guard_open(const FuseRequest& request, InodeId inode_id, int open_flags) {

@@ -38,9 +38,11 @@ FileResult<void> ProbePool::start_worker() {
   FileResult<std::unique_ptr<HelperThread>> thread =
       HelperThread::start(loop_, {ends[1], shared_descriptor_});
   RAMVOL_RETURN_IF_ERROR(thread);
-  affinity_.add_companion((*thread)->get_thread_id());
-  workers_.push_back(
-      {std::move(socket), std::make_unique<InodeProbe>(*access_, ends[1]), std::move(*thread)});
+  const pid_t thread_id = (*thread)->get_thread_id();
+  affinity_.add_companion(thread_id);
+  workers_.push_back({std::move(socket), std::make_unique<InodeProbe>(*access_, ends[1]),
+                      std::move(*thread), thread_id});
+  update_time_ = Time();
   return {};
 }
 
@@ -57,6 +59,7 @@ FileResult<void> ProbePool::start_task(QueuedTask& task) {
     ThreadDescriptor::send_copy(worker.socket.get(), access_->get_descriptor());
   }
   worker.exit_time = kNever;
+  has_busy_worker_ = true;
   worker.thread->submit_task(
       [task = std::move(task.task), &probe = *worker.probe] { return probe.run_task(task); },
       std::move(task.completion));
@@ -74,8 +77,11 @@ void ProbePool::submit_task(Task task, HelperThread::Completion completion,
 
 // A descriptor of the mount point's own mount would make an unmount fail.
 void ProbePool::keep_private_directory(bool is_needed) {
-  if (!std::exchange(needs_private_directory_, is_needed) && is_needed &&
-      is_private_directory_pending()) {
+  if (std::exchange(needs_private_directory_, is_needed) == is_needed) {
+    return;
+  }
+  update_time_ = Time();
+  if (is_needed && is_private_directory_pending()) {
     submit_task(&InodeProbe::keep_private_directory, [](int /*error*/) {});
   }
 }
@@ -87,15 +93,19 @@ bool ProbePool::is_private_directory_pending() const {
 }
 
 Time ProbePool::poll() {
+  if (has_busy_worker_ || !queued_tasks_.empty() ||
+      (update_time_ != kNever && loop_.get_time() >= update_time_)) {
+    update_workers();
+  }
+  return std::min(access_->poll(), update_time_);
+}
+
+void ProbePool::update_workers() {
   // NOLINTNEXTLINE(modernize-loop-convert): a completion can add workers.
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].thread->poll();
   }
   queued_tasks_.remove_if([this](QueuedTask& task) { return start_task(task).has_value(); });
-  Time deadline = access_->poll();
-  if (workers_.empty()) {
-    return deadline;
-  }
   const Time now = loop_.get_time();
   const bool has_excess_workers = count_idle_workers() > reserved_count_;
   for (Worker& worker : workers_) {
@@ -106,17 +116,18 @@ Time ProbePool::poll() {
     }
   }
   end_idle_threads(now);
+  has_busy_worker_ = count_idle_workers() < workers_.size();
+  update_time_ = kNever;
   for (const Worker& worker : workers_) {
-    deadline = std::min(deadline, worker.exit_time);
+    update_time_ = std::min(update_time_, worker.exit_time);
   }
-  return deadline;
 }
 
 void ProbePool::end_idle_threads(Time now) {
   for (auto worker = workers_.begin(); worker != workers_.end();) {
     if (now >= worker->exit_time &&
         (reserved_count_ == 0 || count_idle_workers() > reserved_count_)) {
-      affinity_.remove_companion(worker->thread->get_thread_id());
+      affinity_.remove_companion(worker->thread_id);
       worker->thread.reset();
       worker = workers_.erase(worker);
       continue;
@@ -132,9 +143,7 @@ void ProbePool::end_idle_threads(Time now) {
 }
 
 InodeProbe* ProbePool::find_probe(pid_t thread_id) const {
-  const auto worker = std::ranges::find(workers_, thread_id, [](const Worker& candidate) {
-    return candidate.thread->get_thread_id();
-  });
+  const auto worker = std::ranges::find(workers_, thread_id, &Worker::thread_id);
   return worker == workers_.end() ? nullptr : worker->probe.get();
 }
 
@@ -144,9 +153,9 @@ bool ProbePool::is_granting_search() const {
 }
 
 bool ProbePool::is_dropping_pages(InodeId inode_id) const {
-  return std::ranges::any_of(workers_, [inode_id](const Worker& worker) {
-    return worker.probe->get_dropped_inode_id() == inode_id;
-  });
+  return has_busy_worker_ && std::ranges::any_of(workers_, [inode_id](const Worker& worker) {
+           return worker.probe->get_dropped_inode_id() == inode_id;
+         });
 }
 
 bool ProbePool::is_idle() const {

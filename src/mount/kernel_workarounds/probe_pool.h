@@ -53,6 +53,7 @@ class ProbePool {
     FileDescriptor socket;  // Passes MountAccess::get_descriptor() to the thread.
     std::unique_ptr<InodeProbe> probe;
     std::unique_ptr<HelperThread> thread;
+    pid_t thread_id = 0;  // A copy, so that find_probe() reads only this array.
     Time exit_time = kNever;
     bool has_descriptor = false;
   };
@@ -67,6 +68,7 @@ class ProbePool {
   [[nodiscard]] std::size_t count_idle_workers() const;
   // Leaves `task` as it is after a failure.
   FileResult<void> start_task(QueuedTask& task);
+  void update_workers();
   void end_idle_threads(Time now);
 
   EventLoop& loop_;
@@ -77,6 +79,8 @@ class ProbePool {
   std::size_t reserved_count_ = 0;
   std::list<QueuedTask> queued_tasks_;
   bool needs_private_directory_ = false;
+  bool has_busy_worker_ = false;  // Since the last update_workers(), or at its end.
+  Time update_time_ = kNever;     // When update_workers() has work even without a busy worker.
 };
 
 }  // namespace ramvol

@@ -10,10 +10,6 @@ namespace ramvol {
 
 void SizeLimiter::limit_size(const FileStatus& status, StatusCallback callback) {
   const KernelInode& inode = kernel_inodes_.get_inode(status.inode_id);
-  if (inode.extended_size == 0) {
-    callback(status);
-    return;
-  }
   waiting_queries_.push_back({status, std::move(callback), inode.extension_count});
   submit_queries();
 }

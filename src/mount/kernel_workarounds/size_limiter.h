@@ -23,8 +23,11 @@ class SizeLimiter {
   SizeLimiter(KernelInodes& kernel_inodes, FileProbes& probes)
       : kernel_inodes_(kernel_inodes), probes_(probes) {}
 
-  // Passes `status` on with a size that the kernel has reached. If that is smaller, the kernel
-  // discards the reply to each request that preceded this call.
+  [[nodiscard]] bool needs_limit(InodeId inode_id) const {
+    return kernel_inodes_.get_inode(inode_id).extended_size != 0;
+  }
+  // Only if needs_limit(). Passes `status` on with a size that the kernel has reached. If that is
+  // smaller, the kernel discards the reply to each request that preceded this call.
   void limit_size(const FileStatus& status, StatusCallback callback);
 
  private:

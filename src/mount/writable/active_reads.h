@@ -49,6 +49,10 @@ class ActiveReads {
   }
 
   void await_reads(const std::function<bool(InodeId)>& is_awaited, std::function<void()> callback) {
+    if (reads_.empty()) {
+      callback();
+      return;
+    }
     const auto waiter = std::make_shared<Waiter>(Waiter{std::move(callback)});
     for (auto& [read_id, read] : reads_) {
       if (is_awaited(read.inode_id)) {

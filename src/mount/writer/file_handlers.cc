@@ -44,22 +44,19 @@ void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int when
 
 }  // namespace
 
-void begin_status_query(const FuseRequest& request, InodeId inode_id, bool has_file_info,
-                        const PathCallTracker::Handler& handler) {
+bool begin_status_query(const FuseRequest& request, InodeId inode_id, bool has_file_info) {
   WriterMount& mount = get_writer(request);
   KernelInode& inode = mount.kernel_inodes.get_inode(inode_id);
   if (request.is_from_thread(inode.creating_thread_id)) {
     complete_creation(request, inode_id);
-    return;
+    return false;
   }
   inode.end_extension(request.get_thread_id());
   if (has_file_info && mount.may_cache_lost_stores(inode_id)) {
     request.reply_error(EIO);
-  } else if (mount.path_calls && !has_file_info) {
-    mount.path_calls->classify_request(request.get_thread_id(), inode_id, handler);
-  } else {
-    handler(/*has_confirmed=*/false);
+    return false;
   }
+  return true;
 }
 
 void query_status(const FuseRequest& request, InodeId inode_id, bool has_confirmed,

@@ -9,10 +9,9 @@
 
 namespace ramvol {
 
-// Begins a FUSE_GETATTR, and calls `handler` unless it has answered it. A request that names an
+// Begins a FUSE_GETATTR, and returns false if it has answered it. A request that names an
 // open file is that of a read() or an lseek().
-void begin_status_query(const FuseRequest& request, InodeId inode_id, bool has_file_info,
-                        const PathCallTracker::Handler& handler);
+bool begin_status_query(const FuseRequest& request, InodeId inode_id, bool has_file_info);
 // Unless `has_confirmed`, the default mode confirms the attachment before it calls `callback`.
 void query_status(const FuseRequest& request, InodeId inode_id, bool has_confirmed,
                   FileCallback<FileStatus> callback);
