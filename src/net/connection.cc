@@ -141,6 +141,10 @@ std::size_t Connection::receive_bytes(MutableBytes space) {
   }
   const ssize_t byte_count = read_socket(space);
   if (byte_count > 0) {
+    if (!refuses_descriptors_ &&
+        std::exchange(input_age_, InputAge::kThisInterval) == InputAge::kOlder) {
+      context_.recent_input_ids.push_back(id_);
+    }
     return static_cast<std::size_t>(byte_count);
   }
   if (byte_count == 0) {
@@ -434,6 +438,17 @@ std::size_t Connection::send_parts(std::span<iovec> parts) {
     context_.has_observed_queue_shrunk = true;
   }
   return byte_count;
+}
+
+// Once a delayed ACK has been sent by itself, Linux acknowledges the next segment at once. That
+// packet is wasted if an answer follows (journal/design/packets-of-a-job.md).
+bool Connection::restore_delayed_acks() {
+  if (std::exchange(input_age_, InputAge::kPreviousInterval) == InputAge::kThisInterval) {
+    return false;
+  }
+  input_age_ = InputAge::kOlder;
+  enable_delayed_acks(socket_.get());
+  return true;
 }
 
 // A paused process's kernel acknowledges small frames for minutes, but a backlog fills its window.

@@ -38,6 +38,7 @@ struct ConnectionContext {
   Offloader offloader{options.offload, epoll};
   BufferPool pool;
   std::vector<ConnectionId> unflushed_ids;
+  std::vector<ConnectionId> recent_input_ids;        // See Connection::restore_delayed_acks().
   std::vector<ConnectionId> closed_ids;              // Closed, and not yet destroyed.
   std::vector<std::vector<iovec>> spare_part_lists;  // Keep their capacity between flushes.
   bool has_observed_queue_shrunk = false;
@@ -113,6 +114,10 @@ class Connection {
   // Makes the loop run its pollers the next time that the socket takes bytes.
   void observe_queue();
 
+  // Call it in intervals above TCP's delay of 40 ms while the connection is in recent_input_ids.
+  // Returns whether to remove it from there.
+  bool restore_delayed_acks();
+
   // See Runtime.
   bool check_transfer_progress();
 
@@ -122,6 +127,8 @@ class Connection {
   void fail_with_errno(int errno_value);
 
  private:
+  enum class InputAge : std::uint8_t { kThisInterval, kPreviousInterval, kOlder };
+
   [[nodiscard]] EventKey get_event_key() const {
     return {EventSource::kConnection, get_value(id_)};
   }
@@ -163,6 +170,7 @@ class Connection {
   std::shared_ptr<OffloadedOutput> offloaded_output_;  // Null unless the last flush was offloaded.
   TcpCounters checked_counters_;
   std::optional<CloseReason> close_reason_;
+  InputAge input_age_ = InputAge::kOlder;
   bool refuses_descriptors_ = false;
   bool is_flush_scheduled_ = false;
   bool is_blocked_ = false;  // The output is full, and EPOLLOUT or a signal is requested.

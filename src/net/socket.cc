@@ -73,6 +73,10 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+void enable_delayed_acks(int descriptor) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
 std::vector<Address> list_interface_addresses() {
   ifaddrs* interfaces = nullptr;
   if (getifaddrs(&interfaces) != 0) {

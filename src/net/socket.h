@@ -16,6 +16,9 @@ tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, b
 // Sets the options of a connection. `family` is AF_UNIX, AF_INET or AF_INET6.
 void configure_socket(int descriptor, int family, bool is_peer_local);
 
+// Lasts until the next ACK that has waited for output in vain.
+void enable_delayed_acks(int descriptor);
+
 // Returns the addresses of this machine's interfaces, except loopback ones.
 std::vector<Address> list_interface_addresses();
 

@@ -25,6 +25,7 @@ constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kBacklogTimeout = 50ms;
 constexpr Duration kConnectRetryInterval = 250ms;
 constexpr int kMaxConnectRetryCount = 2;
+constexpr Duration kDelayedAckInterval = 45ms;  // Below a daemon's tick, so each tick ends one.
 constexpr Duration kTrimInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 
@@ -452,6 +453,9 @@ void Transport::finish_events() {
       run_maintenance(now);
     }
   }
+  if (!context_.recent_input_ids.empty()) {
+    restore_delayed_acks(read_boot_clock());
+  }
   destroy_closed_connections();
   context_.socket_closer.close_deferred_sockets();
 }
@@ -496,6 +500,18 @@ void Transport::run_maintenance(Time now) {
   }
   maintenance_time_ = admission_.has_pending_handshake() ? now + Admission::kClockInterval : kNever;
   retry_pending_connects(now);
+}
+
+// It only saves packets, so the loop does not wake for it.
+void Transport::restore_delayed_acks(Time now) {
+  if (now < delayed_ack_time_) {
+    return;
+  }
+  delayed_ack_time_ = now + kDelayedAckInterval;
+  std::erase_if(context_.recent_input_ids, [this](ConnectionId connection_id) {
+    Connection* connection = find_open_connection(connection_id);
+    return connection == nullptr || connection->restore_delayed_acks();
+  });
 }
 
 void Transport::destroy_closed_connections() {

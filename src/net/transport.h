@@ -105,6 +105,7 @@ class Transport {
 
   void retry_pending_connects(Time now);
   void run_maintenance(Time now);
+  void restore_delayed_acks(Time now);
   void destroy_closed_connections();
   void report_warning(const std::string& message);
 
@@ -136,6 +137,7 @@ class Transport {
   OutputBudget input_budget_;  // Its queues are the buffers of incomplete frames.
 
   Time maintenance_time_ = kNever;
+  Time delayed_ack_time_{};
   Time next_trim_time_{};
   Time next_warning_time_{};
 };
