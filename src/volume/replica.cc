@@ -351,8 +351,10 @@ bool Replica::is_idle() const {
   const VolumeState& state = store_.get_volume_state();
   const Duration now = context_.raft.get_running_time();
   const Duration delay = context_.raft.tuning.dormancy_delay;
-  if (now - activity_time_ <
-          (state.is_sealed != 0 ? std::min(delay, kSealedDormancyDelay) : delay) ||
+  // A follower applies the seal later than its leader, whose first offer it would then refuse.
+  const Duration sealed_delay =
+      raft_.get_leader() != nullptr ? std::min(delay, kSealedDormancyDelay) : Duration::zero();
+  if (now - activity_time_ < (state.is_sealed != 0 ? sealed_delay : delay) ||
       now - delay < reader_activity_time_) {
     return false;
   }
