@@ -127,6 +127,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Poisoned pages: replace the page, then restart](design/poisoned-pages.md)
 - [A segment above the memory limit](design/memory-limit.md)
 - [The event loop and its buffers](design/transport.md)
+- [The packets of one job](design/packets-of-a-job.md)
 - [Authentication and encryption](design/transport-security.md)
 - [The TLS record layer](design/tls-record-layer.md)
 - [I/O threads, and the other costs of a large write](design/io-threads.md)
