@@ -1,8 +1,15 @@
+#include <string_view>
+
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
   ramvol::CommandLine command_line;
+  // The options of the other commands would cost each job 1 ms.
+  if (argument_count > 1 && std::string_view(arguments[1]) == "run") {
+    ramvol::add_run_command(command_line);
+    return command_line.run_command(argument_count, arguments);
+  }
   command_line.add_group("cluster", "Create, upgrade and recover a cluster");
   command_line.add_group("node", "List, drain and remove nodes");
   command_line.add_group("volume", "Create, inspect and delete volumes");
