@@ -321,6 +321,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An example of outputs failed as written](bugs/output-example-failed.md)
 - [The search for a staged output's writers blocked the event loop](bugs/staged-search-blocked-the-loop.md)
 - [A staged output ran out of descriptors](bugs/staging-exhausted-descriptors.md)
+- [A staged job without descendants slowed every system call of its machine](bugs/helpers-got-perf-counters.md)
 - [An output was staged under `memory.high`](bugs/staging-ignored-memory-high.md)
 - [A restored link, an unwatched rename or an unseen unmount redirected a job's writes (partly open)](bugs/undone-change-redirected-writes.md)
 - [SIGCONT let a command read beside its paused reader](bugs/sigcont-resumed-the-command.md)

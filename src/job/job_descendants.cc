@@ -26,15 +26,16 @@ namespace {
 struct ChildLink {
   pid_t id = 0;
   pid_t parent_id = 0;
+  int depth = 0;
 };
 
-void append_children(pid_t parent_id, std::deque<ChildLink>& links) {
+void append_children(pid_t parent_id, int parent_depth, std::deque<ChildLink>& links) {
   std::error_code error;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", parent_id), error);
        !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
     std::ifstream file(thread->path() / "children");
     for (pid_t id = 0; file >> id;) {
-      links.push_back({id, parent_id});
+      links.push_back({id, parent_id, parent_depth + 1});
     }
   }
 }
@@ -137,13 +138,14 @@ void visit_descendants(const std::function<void(const Descendant&)>& visit) {
   pid_t own_id = 0;
   std::from_chars(own_name.data(), own_name.data() + own_name.size(), own_id);
   std::deque<ChildLink> links;
-  for (append_children(own_id, links); !links.empty(); links.pop_front()) {
-    const auto [id, parent_id] = links.front();
+  for (append_children(own_id, /*parent_depth=*/0, links); !links.empty(); links.pop_front()) {
+    const auto [id, parent_id, listed_depth] = links.front();
     const FileDescriptor process = open_process(id);
     const pid_t current_parent_id = parent_id == own_id ? own_id : read_parent_id(process);
     if (current_parent_id == parent_id || current_parent_id == own_id) {
-      append_children(id, links);
-      visit({id, current_parent_id == own_id, process.get()});
+      const int depth = current_parent_id == own_id ? 1 : listed_depth;
+      append_children(id, depth, links);
+      visit({id, depth == 1, process.get(), depth});
     }
   }
 }

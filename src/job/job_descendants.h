@@ -21,10 +21,14 @@ struct Descendant {
   // Also true while SIGSTOP is pending, and during a stop by a tracer.
   [[nodiscard]] bool is_stopping() const;
   [[nodiscard]] std::vector<pid_t> list_threads() const;
+  // In `ramvol run`, returns whether it is one of its own helpers, such as the guard and the
+  // supervisor. The command and the orphans are children of the latter.
+  [[nodiscard]] bool is_helper_of_run() const { return depth <= 2; }
 
   pid_t id = 0;
   bool is_child = false;
   int descriptor = -1;  // Of /proc/ID, so a later process with that id is never signalled.
+  int depth = 0;        // 1 for a child.
 };
 
 // Visits each descendant before its children. One that is started meanwhile may be missed.

@@ -686,3 +686,21 @@ def test_steps_publish_only_without_a_writer_and_clean_up_after_a_kill(cluster, 
     assert not is_mounted(directory)
     with mount_volume(cluster, "out", "--read-only") as reader:
         assert (reader.path / "file").read_bytes() == b"data"
+
+
+def test_only_the_descendants_of_the_command_get_a_counter(cluster, directory):
+    job = WaitingJob(cluster, directory, ("sh", "-c", "exec 3<&0; cat <&3 & echo ready"))
+    process_path = Path(f"/proc/{job.process.pid}")
+
+    def count_counters():
+        return run_command("find", process_path / "fd", "-lname", "*perf_event*",
+                           check=False).stdout.count(b"\n")
+
+    def is_inspecting():
+        return run_command("grep", "-qsx", "ramvol-inspect", *process_path.glob("task/*/comm"),
+                           check=False).returncode == 0
+
+    wait_until(lambda: count_counters() > 0 and not is_inspecting(), "the counters are open")
+    assert count_counters() == 1
+    job.process.communicate(timeout=30)
+    assert job.process.returncode == 0, job.log_path.read_text()

@@ -31,7 +31,7 @@ Result<RefusalCounter> RefusalCounter::create() {
 
 // A thread inherits only the counters that its parent had, so the search repeats until it finds no
 // new one. The bound is for descendants that start threads all the time, which have inherited one
-// by then.
+// by then. The first counter of a machine makes all of its system calls pass the tracepoint.
 void RefusalCounter::watch_descendants() {
   constexpr int kMaxSearchCount = 4;
   absl::flat_hash_set<pid_t> thread_ids;
@@ -40,7 +40,9 @@ void RefusalCounter::watch_descendants() {
     visit_descendants([&](const Descendant& descendant) {
       for (const pid_t thread_id : descendant.list_threads()) {
         if (thread_ids.insert(thread_id).second) {
-          watch_thread(thread_id);
+          if (!descendant.is_helper_of_run()) {
+            watch_thread(thread_id);
+          }
           has_new_thread = true;
         }
       }

@@ -214,7 +214,11 @@ void StagedDirectory::search_descendants(Time now) const {
       (has_open_since(search_time_) || activity_.last_change_time >= search_time_ ||
        now >= next_search_time_)) {
     std::vector<pid_t> ids;
-    visit_descendants([&ids](const Descendant& descendant) { ids.push_back(descendant.id); });
+    visit_descendants([&ids](const Descendant& descendant) {
+      if (!descendant.is_helper_of_run()) {
+        ids.push_back(descendant.id);
+      }
+    });
     search_time_ = now;
     descendant_search_ = start_writable_file_search(std::move(ids), get_device());
     take_result();
