@@ -48,6 +48,7 @@ def parse_shell_time(text: str) -> float:
 def start_tcp_server(machine: Machine) -> None:
     socketserver.TCPServer.allow_reuse_address = True
     socketserver.ThreadingTCPServer.daemon_threads = True
+    socketserver.TCPServer.request_queue_size = socket.SOMAXCONN
     server = socketserver.ThreadingTCPServer((machine.hosts[machine.index], tcp_server.PORT),
                                              tcp_server.Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
