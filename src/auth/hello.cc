@@ -1,5 +1,6 @@
 #include "auth/hello.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "auth/ticket.h"
@@ -22,6 +23,15 @@ Hello make_hello(const Principal& principal, TransportKind transport_kind,
   }
   arc4random_buf(hello.nonce.data(), hello.nonce.size());
   return hello;
+}
+
+// TLS sends the PSK identity unencrypted.
+bool has_node_mark(Bytes first_bytes) {
+  const std::size_t offset =
+      to_string_view(first_bytes).find(kHandshakeMagic.data(), 0, kHandshakeMagic.size());
+  Bytes rest = first_bytes.subspan(std::min(offset, first_bytes.size()));
+  const std::optional<Hello> hello = consume_record<Hello>(rest);
+  return hello && hello->mark == kNodeMark;
 }
 
 HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,

@@ -25,6 +25,7 @@ enum class Access : std::uint8_t {
 inline constexpr std::array<char, 4> kHandshakeMagic = {'r', 'm', 'v', 'l'};
 inline constexpr std::uint16_t kHandshakeVersion = 1;
 inline constexpr std::uint16_t kNodeProofVersion = 2;  // The same, followed by a NodeProof.
+inline constexpr std::array<char, 4> kNodeMark = {'n', 'o', 'd', 'e'};
 
 struct Hello {
   std::array<char, 4> magic = kHandshakeMagic;
@@ -33,7 +34,9 @@ struct Hello {
   Access access{};
   std::uint64_t subject = 0;
   Address node_address;  // The address that the initiator connected to.
-  std::array<std::byte, 30> nonce{};
+  std::array<std::byte, 26> nonce{};
+  // kNodeMark from a daemon. For releases before 0.5.0, these bytes are a part of the nonce.
+  std::array<char, 4> mark{};
 };
 
 // What the accepting side knows about one connection before it has read from it.
@@ -59,6 +62,10 @@ enum class HelloVerdict : std::uint32_t {
 
 Hello make_hello(const Principal& principal, TransportKind transport_kind,
                  const Address& node_address);
+
+// Returns whether the first bytes of a plaintext or TLS handshake contain a Hello with kNodeMark.
+// That is unproven until the handshake ends, so it may only decide the order of handshakes.
+bool has_node_mark(Bytes first_bytes);
 
 // `transport_kind` is the way by which `hello` arrived.
 HelloVerdict check_hello(const Hello& hello, TransportKind transport_kind,

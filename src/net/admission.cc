@@ -19,6 +19,12 @@ void Admission::start_handshake(ConnectionId connection_id, Time now) {
   handshake_deadlines_[connection_id] = clock_.get_elapsed() + options_.handshake_timeout;
 }
 
+bool Admission::is_handshake_late(ConnectionId connection_id) const {
+  const auto deadline = handshake_deadlines_.find(connection_id);
+  return deadline != handshake_deadlines_.end() &&
+         deadline->second - clock_.get_elapsed() < options_.handshake_timeout / 5;
+}
+
 // Readers must not keep out a writer, nor tokens the node's peers.
 Result<void> Admission::check_token_limits(const Claims& claims) const {
   const bool is_read_only = claims.is_read_only;
@@ -47,8 +53,15 @@ Result<void> Admission::check_token_limits(const Claims& claims) const {
   return {};
 }
 
-Result<void> Admission::finish_handshake(ConnectionId connection_id, const Principal& principal) {
+Result<void> Admission::finish_handshake(ConnectionId connection_id, const Principal& principal,
+                                         bool is_marked_as_node) {
   handshake_deadlines_.erase(connection_id);
+  const std::size_t max_count = options_.max_accepted_connections;
+  if (!(is_marked_as_node && principal.has_cluster_secret()) &&
+      connections_.size() >= max_count - max_count / 16) {
+    return make_error(ErrorCode::kBusy,
+                      "clients have reached their share of max_accepted_connections={}", max_count);
+  }
   const Claims& claims = principal.claims;
   std::optional<Account> account;
   if (has_resource_limits(claims)) {

@@ -23,8 +23,12 @@ class Admission {
   }
 
   void start_handshake(ConnectionId connection_id, Time now);
-  // Fails if the principal is a token, and its kind has too many connections.
-  Result<void> finish_handshake(ConnectionId connection_id, const Principal& principal);
+  // Returns whether so little of the handshake's time is left that its key exchange is likely to be
+  // wasted. In a lasting backlog, each one would otherwise start just before its timeout.
+  [[nodiscard]] bool is_handshake_late(ConnectionId connection_id) const;
+  // Fails if the initiator is no node, and its kind has too many connections.
+  Result<void> finish_handshake(ConnectionId connection_id, const Principal& principal,
+                                bool is_marked_as_node = false);
   // Returns whether an admitted connection may have shared rings, and counts them if so.
   bool admit_rings(ConnectionId connection_id);
   // Does nothing for an unknown connection.

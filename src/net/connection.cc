@@ -65,6 +65,12 @@ bool Connection::watch_socket(Epoll& epoll) {
   return result.has_value();
 }
 
+bool Connection::peek_node_mark() const {
+  std::array<std::byte, ConnectionProtocol::kMaxHandshakeBytes> bytes{};
+  const ssize_t byte_count = recv(socket_.get(), bytes.data(), bytes.size(), MSG_PEEK);
+  return byte_count > 0 && has_node_mark(std::span(bytes).first(byte_count));
+}
+
 void Connection::handle_ring_events(std::uint32_t events) {
   bool is_peer_gone = false;
   if (events != Epoll::kRingInput) {
@@ -97,6 +103,13 @@ void Connection::handle_events(std::uint32_t events) {
   if ((events & EPOLLRDHUP) != 0 && !protocol_.has_started_handshake()) {
     close_socket(CloseReason::kBroken);
     return;
+  }
+  if (epoll_ == context_.arrival_epoll && !protocol_.has_started_handshake()) {
+    is_marked_as_node_ = peek_node_mark();
+    if (!is_marked_as_node_) {
+      watch_socket(*context_.client_handshake_epoll);
+      return;
+    }
   }
   if ((events & ~EPOLLOUT) != 0) {
     receive_input();
@@ -145,6 +158,7 @@ std::size_t Connection::receive_bytes(MutableBytes space) {
         std::exchange(input_age_, InputAge::kThisInterval) == InputAge::kOlder) {
       context_.recent_input_ids.push_back(id_);
     }
+    has_unchecked_input_ |= !get_principal();  // A Unix socket has no counters.
     return static_cast<std::size_t>(byte_count);
   }
   if (byte_count == 0) {
@@ -454,7 +468,8 @@ bool Connection::restore_delayed_acks() {
 // A paused process's kernel acknowledges small frames for minutes, but a backlog fills its window.
 bool Connection::check_transfer_progress() {
   const TcpCounters previous = std::exchange(checked_counters_, read_tcp_counters(socket_.get()));
-  return checked_counters_.received_bytes > previous.received_bytes ||
+  return std::exchange(has_unchecked_input_, false) ||
+         checked_counters_.received_bytes > previous.received_bytes ||
          (previous.has_backlog &&
           checked_counters_.acknowledged_bytes > previous.acknowledged_bytes);
 }

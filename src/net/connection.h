@@ -29,6 +29,10 @@ struct ConnectionContext {
   std::function<void(const std::string&)> report_warning;
   ClientCredential credential;  // Of the outbound connections.
   PayloadObserver* payload_observer = nullptr;
+  // The first has each accepted TCP connection until its first input. It keeps those of nodes for
+  // their key exchange, and passes the others on to the second.
+  Epoll* arrival_epoll = nullptr;
+  Epoll* client_handshake_epoll = nullptr;
   Epoll* control_epoll = nullptr;  // If set, it watches the connections that carry kControl frames.
   // Has the connections between node caches, of which each iteration serves one. So a write waits
   // for one slice of their input, however many nodes send chunks. Null without a listener.
@@ -63,6 +67,9 @@ class Connection {
   // start its handshake with the current credential.
   bool start_outbound();
   [[nodiscard]] bool is_outbound() const { return outbound_key_.has_value(); }
+  [[nodiscard]] bool has_started_handshake() const { return protocol_.has_started_handshake(); }
+  // Returns whether the Hello of an accepted connection has kNodeMark.
+  [[nodiscard]] bool is_marked_as_node() const { return is_marked_as_node_; }
   // Call it before start_io() with an accepted Unix socket.
   void refuse_descriptors() { refuses_descriptors_ = true; }
 
@@ -134,6 +141,7 @@ class Connection {
   }
 
   bool watch_socket(Epoll& epoll);
+  [[nodiscard]] bool peek_node_mark() const;
   void handle_ring_events(std::uint32_t events);
   void receive_input();
   std::size_t receive_bytes(MutableBytes space);
@@ -169,9 +177,11 @@ class Connection {
   std::size_t staged_bytes_ = 0;
   std::shared_ptr<OffloadedOutput> offloaded_output_;  // Null unless the last flush was offloaded.
   TcpCounters checked_counters_;
+  bool has_unchecked_input_ = false;  // Of the handshake, since check_transfer_progress().
   std::optional<CloseReason> close_reason_;
   InputAge input_age_ = InputAge::kOlder;
   bool refuses_descriptors_ = false;
+  bool is_marked_as_node_ = false;
   bool is_flush_scheduled_ = false;
   bool is_blocked_ = false;  // The output is full, and EPOLLOUT or a signal is requested.
   bool is_queue_observed_ = false;

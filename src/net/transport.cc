@@ -14,13 +14,13 @@
 namespace ramvol::net {
 namespace {
 
-constexpr int kMaxAcceptsPerEvent = 64;
 constexpr std::size_t kBackgroundBatchSize = 16;
-// Of each background epoll in one iteration. Checked after each batch.
+// Of each listener and each background epoll in one iteration. Checked after each batch.
 constexpr Duration kMaxBackgroundDuration = 10ms;
 constexpr std::size_t kHandshakeEpollIndex = 0;
 constexpr std::size_t kControlEpollIndex = 1;
 constexpr std::size_t kCacheEpollIndex = 2;
+constexpr std::size_t kArrivalEpollIndex = 3;
 constexpr std::size_t kMinBulkOutputBytes = 256 * kKiB;
 constexpr Duration kBacklogTimeout = 50ms;
 constexpr Duration kConnectRetryInterval = 250ms;
@@ -113,8 +113,11 @@ ConnectionId Transport::connect(const Address& address, ConnectionHandler& handl
   const bool is_peer_local = is_local_address(address);
   const auto add_outbound_connection = [&]() -> Connection& {
     const Credential& credential = context_.credential.get_credential();
-    Connection& connection = add_connection(
-        format_address(address), make_hello(credential.principal, kind, address), credential);
+    Hello hello = make_hello(credential.principal, kind, address);
+    if (!listeners_.empty()) {
+      hello.mark = kNodeMark;
+    }
+    Connection& connection = add_connection(format_address(address), hello, credential);
     connection.set_handler(&handler);
     return connection;
   };
@@ -285,6 +288,8 @@ void Transport::create_background_epolls() {
         epoll.get_descriptor(), {EventSource::kBackground, index}, EPOLLIN);
     RAMVOL_CHECK(result, "{}", result.error().message);
   }
+  context_.arrival_epoll = &*background_epolls_[kArrivalEpollIndex];
+  context_.client_handshake_epoll = &*background_epolls_[kHandshakeEpollIndex];
   context_.control_epoll = &*background_epolls_[kControlEpollIndex];
   context_.cache_epoll = &*background_epolls_[kCacheEpollIndex];
 }
@@ -338,8 +343,12 @@ void Transport::set_accepting(bool is_accepting) {
   }
 }
 
+// An accept costs a tenth of a key exchange, so the kernel's queue drains long before the clients'
+// handshakes end, and a node's connection does not wait for them there.
 void Transport::accept_connections(const Listener& listener) {
-  for (int attempt = 0; attempt < kMaxAcceptsPerEvent; ++attempt) {
+  const Time deadline = read_boot_clock() + kMaxBackgroundDuration;
+  for (std::size_t attempt = 0; attempt < kBackgroundBatchSize || read_boot_clock() < deadline;
+       ++attempt) {
     SocketAddress peer;
     FileDescriptor socket(
         accept4(listener.socket.get(), peer.get(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -389,7 +398,8 @@ void Transport::start_accepted_connection(FileDescriptor socket, const SocketAdd
     connection.refuse_descriptors();
   }
   admission_.start_handshake(connection.get_id(), read_boot_clock());
-  connection.start_io(std::move(socket), *background_epolls_[kHandshakeEpollIndex]);
+  connection.start_io(std::move(socket), policy.is_unix_socket ? *context_.client_handshake_epoll
+                                                               : *context_.arrival_epoll);
 }
 
 // Peers without a credential must not be able to lock out those that have one.
@@ -403,7 +413,9 @@ bool Transport::evict_oldest_handshake() {
 
 void Transport::admit_connection(Connection& connection) {
   const Principal& principal = *connection.get_principal();
-  if (const auto result = admission_.finish_handshake(connection.get_id(), principal); !result) {
+  if (const auto result = admission_.finish_handshake(connection.get_id(), principal,
+                                                      connection.is_marked_as_node());
+      !result) {
     send(connection.get_id(), FrameType::kRefusal, {to_bytes(result.error().message)}, {});
     connection.flush_output();
     connection.fail_with_error(result.error());
@@ -425,8 +437,10 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
   } else if (key.source == EventSource::kBackground && key.id == kCacheEpollIndex) {
     handle_background_events(*context_.cache_epoll);  // One connection, since its batch is 1.
   } else if (key.source == EventSource::kBackground) {
-    has_background_input_ = true;
-    handle_background_events(*background_epolls_[key.id]);
+    has_background_input_ = has_handshake_event_ = true;
+    if (key.id == kArrivalEpollIndex) {
+      handle_background_events(*context_.arrival_epoll);
+    }
   } else if (key.source == EventSource::kIoThreads) {
     context_.offloader.handle_signal();
   } else {
@@ -435,13 +449,24 @@ void Transport::handle_event(EventKey key, std::uint32_t events) {
 }
 
 void Transport::handle_connection_event(EventKey key, std::uint32_t events) {
-  if (Connection* connection = find_open_connection(ConnectionId{key.id})) {
-    connection->handle_events(events);
-    limit_token_input(*connection);
+  Connection* connection = find_open_connection(ConnectionId{key.id});
+  if (connection == nullptr) {
+    return;
   }
+  if (!connection->has_started_handshake() && admission_.is_handshake_late(connection->get_id())) {
+    connection->fail_with_error(
+        {ErrorCode::kBusy, fmt::format("the handshake cannot end within handshake_timeout={}s",
+                                       to_seconds(options_.handshake_timeout))});
+    return;
+  }
+  connection->handle_events(events);
+  limit_token_input(*connection);
 }
 
 void Transport::finish_events() {
+  if (std::exchange(has_handshake_event_, false)) {
+    handle_background_events(*context_.client_handshake_epoll);
+  }
   if (std::exchange(has_control_event_, false) ||
       (control_input_time_ != kNever && read_boot_clock() >= control_input_time_)) {
     handle_control_events();

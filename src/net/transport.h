@@ -119,16 +119,17 @@ class Transport {
   std::deque<PendingConnect> pending_connects_;  // In the order of retry_time.
 
   std::vector<Listener> listeners_;
-  // One for the accepted connections until their key exchange, and one for the rest of their
-  // handshakes and for the control plane. Each gets a time slice, so a backlog of key exchanges
-  // delays no heartbeat or request, and neither kind delays the replicas.
-  std::array<std::optional<Epoll>, 3> background_epolls_;
+  // See ConnectionContext. The control plane's also has the handshakes after their key exchange.
+  // Each gets a time slice, so a backlog of clients' key exchanges delays no node's handshake and
+  // no heartbeat or request, and none of those delays the replicas.
+  std::array<std::optional<Epoll>, 4> background_epolls_;
   Duration control_input_interval_{};
   Time control_input_time_ = kNever;  // Until then, the control plane's epoll wakes nobody.
   ConnectionHandler* accept_handler_ = nullptr;
   Time backlog_deadline_{};
   bool has_background_input_ = false;  // Since finish_events().
   bool has_control_event_ = false;     // The same. That input is read after all other events.
+  bool has_handshake_event_ = false;   // The same, for the key exchanges of clients.
   bool has_handshake_backlog_ = false;
   bool has_unread_control_input_ = false;
   bool is_accept_paused_ = false;

@@ -48,7 +48,7 @@ struct TransportOptions {
   std::size_t max_token_queued_bytes = 1 * kGiB;  // The output for all token holders together.
   // The buffers that hold incomplete frames of all token holders, each counted at its full size.
   std::size_t max_token_input_bytes = 768 * kMiB;
-  // All tokens together may take 7/8 of these, and read-only tokens 3/4.
+  // All clients together may take 15/16 of these, tokens 7/8, and read-only tokens 3/4.
   std::size_t max_accepted_connections = 16384;
   // These two are for the holders of one volume's tokens of one mode. A remote client has two
   // connections, and a local one that gets no rings stays on the socket.

@@ -145,6 +145,70 @@ TEST_F(AdmissionTest, ControlFramesAndStartedHandshakesPassABacklogOfKeyExchange
   EXPECT_GT(server.accepted.size(), 1);
 }
 
+TEST_F(AdmissionTest, NodePassesABacklogOfClientsKeyExchanges) {
+  constexpr std::size_t kBacklogCount = 400;  // Several time slices.
+  const TransportOptions options{.credential = credential_, .tls_policy = TlsPolicy::kAlways};
+  Endpoint server(options);
+  Endpoint client(options);
+  Endpoint node(options);
+  const Address address = server.start_listening();
+  node.start_listening();
+  for (std::size_t count = 0; count < kBacklogCount; ++count) {
+    client.connect(address);
+  }
+  node.send_frame(node.connect(address), "heartbeat");
+  for (int count = 0; count < 16; ++count) {  // Sends the hellos.
+    client.loop->run_once(0s);
+    node.loop->run_once(0s);
+  }
+
+  ASSERT_TRUE(run_until({&server, &node}, [&] { return !server.frames.empty(); }));
+
+  std::size_t answered_count = 0;
+  for (std::size_t index = 1; index <= kBacklogCount; ++index) {
+    answered_count += client.loop->check_transfer_progress(ConnectionId{index}) ? 1 : 0;
+  }
+  EXPECT_LT(answered_count, kBacklogCount);
+}
+
+TEST_F(AdmissionTest, KeepsRoomForNodesBesideClientsWithTheSecret) {
+  Endpoint server({.credential = credential_, .max_accepted_connections = 16});
+  const Address address = server.start_listening();
+  for (std::size_t count = 0; count < 16; ++count) {
+    client_.connect(address);
+  }
+  ASSERT_TRUE(run_until({&client_, &server},
+                        [&] { return server.accepted.size() + client_.closed.size() == 16; }));
+  EXPECT_THAT(client_.warnings, HasSubstr("refused: clients have reached their share"));
+
+  Endpoint node({.credential = credential_});
+  node.start_listening();
+  node.send_frame(node.connect(address), "heartbeat");
+
+  ASSERT_TRUE(
+      run_until({&node, &server}, [&] { return !server.frames.empty() || !node.closed.empty(); }));
+  EXPECT_EQ(server.accepted.size(), 16);
+  EXPECT_TRUE(node.closed.empty());
+}
+
+TEST(HandshakeAdmission, StartsNoKeyExchangeJustBeforeItsTimeout) {
+  const TransportOptions options;
+  Admission admission(options);
+  Time now{1s};
+  admission.start_handshake(ConnectionId{1}, now);
+  const auto advance_clock = [&](Duration duration) {
+    for (const Time end_time = now + duration; now < end_time;) {
+      admission.advance_clock(now += Admission::kClockInterval);
+    }
+  };
+
+  advance_clock(3750ms);
+  EXPECT_FALSE(admission.is_handshake_late(ConnectionId{1}));
+  advance_clock(500ms);
+  EXPECT_TRUE(admission.is_handshake_late(ConnectionId{1}));
+  EXPECT_EQ(admission.take_expired_handshake(), std::nullopt);
+}
+
 TEST_F(AdmissionTest, ClosesPeerThatUsesAnotherProtocol) {
   Endpoint server({.credential = credential_});
   const FileDescriptor socket = connect_silently(server.start_listening());
