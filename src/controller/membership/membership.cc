@@ -17,6 +17,15 @@
 #include "controller/membership/replica_reports.h"
 
 namespace ramvol {
+namespace {
+
+// The end of a session is no sign of a fault if the root has ordered the daemon's restart.
+Duration get_reconnect_timeout(const ControlTuning& tuning, const Node& node) {
+  return node.record.pending_upgrade_id() != 0 ? tuning.first_session_timeout
+                                               : tuning.reconnect_timeout;
+}
+
+}  // namespace
 
 Membership::Membership(ControllerContext& context, control::ClusterView view)
     : context_(context),
@@ -186,7 +195,7 @@ Node* Membership::open_session(ConnectionId connection_id,
     }
   }
   if (node.liveness <= Liveness::kReconnecting) {
-    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.reconnect_timeout;
+    node.reconnect_deadline = clock_.get_elapsed() + get_reconnect_timeout(context_.tuning, node);
     set_liveness(node, Liveness::kReconnecting);
   }
   return &node;
@@ -355,7 +364,7 @@ void Membership::handle_close(ConnectionId connection_id) {
   Node& node = *session.mapped();
   node.session_id = kNoConnection;
   if (node.liveness <= Liveness::kReconnecting) {
-    node.reconnect_deadline = clock_.get_elapsed() + context_.tuning.reconnect_timeout;
+    node.reconnect_deadline = clock_.get_elapsed() + get_reconnect_timeout(context_.tuning, node);
     set_liveness(node, Liveness::kReconnecting);
   }
   schedule_check(node, 0s);

@@ -1,6 +1,7 @@
 // Rolling upgrades.
 #include <gmock/gmock.h>
 
+#include "sim/runtime/log_listener.h"
 #include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
@@ -53,6 +54,18 @@ TEST(RootUpgrade, RestartsEachDaemonOnceAtTheGivenRateWithoutAnElection) {
     EXPECT_EQ(scenario.cluster.get_configuration(volume.volume_id).version, 1);
   }
   EXPECT_TRUE(scenario.check_load());
+}
+
+TEST(RootUpgrade, MakesNoNodeSuspectWhoseRestartIsSlow) {
+  RootScenario scenario({.node_count = 8, .restart_delay = 500ms});
+  std::string log;
+  const LogListener listener([&](std::string_view line) { log += line; });
+
+  ASSERT_OK(scenario.call_root(&RootClient::start_upgrade, kNewDaemonPath, 2.0));
+
+  EXPECT_EQ(wait_for_upgrade(scenario).state(), control::UPGRADE_DONE);
+  EXPECT_THAT(log, HasSubstr("upgrade is done"));
+  EXPECT_THAT(log, testing::Not(HasSubstr("is suspect")));
 }
 
 TEST(RootUpgrade, NeverTakesAQuorumAwayAtAnUnlimitedRate) {
