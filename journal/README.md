@@ -123,6 +123,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The anchor: a start handshake, and no standby daemon](design/anchor.md)
 - [Page tables: huge pages from another process, and teardown after the exit](design/huge-pages.md)
 - [Who connects and who retries](design/fleet-connections.md)
+- [Connections on demand](design/connections-on-demand.md)
 - [The handshakes of a restarted daemon](design/restart-handshakes.md)
 - [Poisoned pages: replace the page, then restart](design/poisoned-pages.md)
 - [A segment above the memory limit](design/memory-limit.md)
@@ -196,6 +197,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 
 - [One broken path deleted a sealed volume under its reader](bugs/broken-path-ends-reader-renewals.md)
 - [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
+- [A slow daemon made its clients and peers open more connections](bugs/slow-daemon-causes-connection-storm.md)
+- [An upgrade made slowly restarting nodes suspect](bugs/upgrade-makes-nodes-suspect.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
 - [In a burst, most jobs started without their cache](bugs/burst-started-without-caches.md)
 - [An import gave another tree than GNU tar](bugs/import-differed-from-gnu-tar.md)

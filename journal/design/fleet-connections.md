@@ -4,7 +4,8 @@
 Every job had its own connections, and answered silence with more of them. Earlier runs had missed that, because a few processes held all their attachments.
 
 **Rule.** A node's connections and retries may grow with the nodes that talk to it, but not with the jobs that only read or wait. Longer timeouts would only move the load at which the storm starts.
-The results are in [Renewals through the node](../../docs/design/node-renewals.md) and [Finding a gateway](../../docs/design/gateway.md#finding-a-gateway).
+The results are in [Who connects and who retries](../../docs/design/connections.md), [Renewals through the node](../../docs/design/node-renewals.md) and [Finding a gateway](../../docs/design/gateway.md#finding-a-gateway).
+[Connections on demand](connections-on-demand.md) continues this entry, for writers, handshakes and the start of a job.
 
 ## Who renews while the node has no confirmation
 
@@ -64,10 +65,8 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 - **Readers without a node's help** use ordinary calls once their renewal is 5 s old, which can start a storm at a group that is silent for that long.
 - A delegate that no member answers uses no proxy outside the group for 20 s. That can lose a volume only if a short ttl is added during that fault.
 - **With a token for each job**, each job is its own delegate. It then opens one connection every 2 to 3 s to a silent group, and the node sends one renewal for each job.
-- **A paused or dead node** makes all readers of its machine renew by themselves. So does the standby thread of a reader whose main thread is late by about 0.75 s.
-- **A job that starts while its node is silent** knows only the seeds, which are usually the root's voters.
-- **A daemon does not serve its peers before new clients.** It cannot tell them apart before the handshake, since both may hold the secret and come from one machine. That needs a mark in the first message, or a second listener.
-- **Writers** keep their own connections, and a stall still makes each probe all members, also through proxies.
+- **A paused or dead node** makes all readers of its machine renew by themselves.
+- **A job that starts while its node is paused** knows only the seeds, which are usually the root's voters.
 - **A full link of the root leader prolongs a short stall.** With 1,000 attached volumes, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines, the root keeps its leader. But almost no job starts for another 10 to 12 s, and 3 to 25 fail. The last failure came 11 to 16 s after the start of the stall, on a heavily overloaded host.
   The first guesses were the stalled clients' route lookups and their standby threads, and a run without either one was no better. The leader's sockets showed about 2.8 MB from the nodes' sessions, probably the reports of each group's lost and regained leader.
   But holding those reports back while a heartbeat is unanswered for 0.5 s gained nothing in one run, and was reverted. The voters also accept 430 to 600 connections, many from writers whose volumes have a replica there.

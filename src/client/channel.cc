@@ -167,6 +167,7 @@ void Channel::handle_batch_reply(const Reply& reply) {
   if (action == ReadBatcher::ReplyAction::kAccept) {
     accept_reply(reply);
   } else if (action == ReadBatcher::ReplyAction::kLoseTarget) {
+    target_.start_search();
     lose_target();
   }
 }
@@ -204,6 +205,7 @@ void Channel::handle_call_reply(const Reply& reply) {
     if (has_wrong_target) {
       rewind_calls();
       target_.mark_lost();
+      target_.start_search();
     } else {
       // A replica also sends a request back after it has waited too long in a moving queue.
       if (!response.has_flag(ClientResponse::kIsCongested)) {
@@ -300,6 +302,7 @@ void Channel::handle_link_event(Incarnation node, LinkEvent event) {
   }
   if (event == LinkEvent::kDenied) {
     denying_nodes_.push_back(node);
+    target_.start_search();
   }
   if (event == LinkEvent::kOpened) {
     target_.handle_link_opened();

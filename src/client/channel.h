@@ -37,6 +37,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // From now on, every voter serves reads, not only the target.
   void spread_reads() { reads_.spread_reads(); }
 
+  // Only for an idle channel. See TargetTracker.
+  void set_read_target(ReplicaId replica_id) { target_.set_read_target(replica_id); }
+  void restore_target() { target_.restore_target(); }
+
   // Starts connecting to all members.
   void open_links() { target_.send_probes(); }
 

@@ -53,11 +53,19 @@ Result<void> check_completeness(const VolumeRoute& route) {
 void submit_reader_attach(const std::shared_ptr<Channel>& channel, Duration spent_time,
                           std::function<void(const Call&, const Result<Reply>&)> callback) {
   const auto has_ttl = [channel] { return channel->get_route().parameters.ttl > Duration::zero(); };
+  // A local voter confirms the read on its node's connections, so this process needs no remote one.
+  if (const ReplicaId local_id = channel->find_only_local_voter();
+      local_id != kNoReplica && !has_ttl() && channel->is_idle()) {
+    channel->set_read_target(local_id);
+  }
   channel->submit_call(
       {.request = {.type = has_ttl() ? RequestType::kRenewReader : RequestType::kRead,
                    .flags = ClientRequest::kAsksForParameters},
        .callback =
            [=, callback = std::move(callback)](const Call& call, const auto& reply) {
+             if (channel->is_idle()) {
+               channel->restore_target();
+             }
              if (reply && call.request.type == RequestType::kRead && has_ttl()) {
                submit_reader_attach(channel, spent_time, callback);
              } else {

@@ -30,6 +30,7 @@ void NodeRenewer::handle_timer() {
   const Time now = runtime_.get_time();
   start_timer(now + kNodeRenewalPollInterval);
   record_->record_renewal(now, *channel_);  // The standby is only for a thread that is blocked.
+  record_->record_attempt(now, /*is_node_late=*/undecided_timer_count_ > 0);
   if (undecided_timer_count_ >=
       (now - decision_time_ < kUrgentDecisionAge ? kMaxUndecidedTimerCount : 1)) {
     mark_rare_branch("client.bypass_node_renewal");
@@ -56,6 +57,7 @@ void NodeRenewer::handle_poll_reply(Time send_time, const Reply* reply) {
   }
   undecided_timer_count_ = 0;
   decision_time_ = send_time;
+  record_->record_attempt(send_time);
   const Verdict verdict = reply->response.verdict;
   Bytes trailer = reply->trailer;
   const auto configuration = consume_configuration(trailer);

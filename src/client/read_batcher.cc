@@ -11,9 +11,6 @@ namespace {
 
 // In the attempt of a batch's reads and probe. The other bits are the id of the batch.
 constexpr std::uint64_t kBatchAttemptBit = std::uint64_t{1} << 63;
-// A writer's links to two witnesses cost more packets than the rounds of this many reads, and the
-// mount of a new volume makes fewer.
-constexpr std::uint64_t kMinConfirmedReadsForWitness = 4;
 
 std::size_t count_pages(const Call& call) {
   return std::max<std::size_t>(get_transfer_bytes(call) / kPageSize, 1);
@@ -48,25 +45,17 @@ bool ReadBatcher::are_followers_behind() const {
   return dispatcher_.get_running_time() < follower_lag_end_time_;
 }
 
-bool ReadBatcher::needs_other_voters(const Call& read) const {
-  if (!spreads_reads_) {
-    return !read.min_log_index && confirmed_read_count_ >= kMinConfirmedReadsForWitness;
-  }
-  // The link to a local target may still be opening.
-  const bool has_local_server =
-      selector_.has_usable_local_voter() ||
-      (selector_.has_local_voter() && selector_.get_only_local_id() == target_.get_target_id());
-  return !read.min_log_index || !has_local_server;
-}
-
 const Member* ReadBatcher::select_server(Time now) {
   const Call* read = calls_.find_unsent_call(Lane::kRead);
   if (!is_new_read(read) || target_.is_pinned()) {
     return nullptr;
   }
-  confirmed_read_count_ += read->min_log_index ? 0 : 1;
-  if (needs_other_voters(*read) && selector_.check_survey(now)) {
+  const bool can_use_other_voters =
+      !read->min_log_index || (spreads_reads_ && !selector_.has_usable_local_voter());
+  if (can_use_other_voters && selector_.check_survey(now)) {
     target_.send_probes();
+  } else if (const Member* voter = spreads_reads_ ? selector_.check_local_probe(now) : nullptr) {
+    target_.send_probe(*voter);
   }
   if (spreads_reads_) {
     return selector_.select_server(are_followers_behind() ? target_.get_target_id() : kNoReplica);

@@ -57,8 +57,6 @@ class ReadBatcher {
  private:
   [[nodiscard]] ReadBatch* find_batch(std::uint64_t batch_id);
   [[nodiscard]] bool are_followers_behind() const;
-  // Returns whether `read` could use a witness, or another server than it would get now.
-  [[nodiscard]] bool needs_other_voters(const Call& read) const;
   [[nodiscard]] Duration estimate_queue_time(ReplicaId replica_id) const;
   ReplyAction handle_unconfirmed_reply(const Call& call, const Reply& reply);
   ReplyAction handle_contradiction(const ClientResponse& response);
@@ -74,7 +72,6 @@ class ReadBatcher {
 
   ReplicaSelector selector_;
   bool spreads_reads_ = false;
-  std::uint64_t confirmed_read_count_ = 0;
   std::deque<ReadBatch> batches_;  // The first has an open read.
   std::uint64_t first_batch_id_ = 1;
   std::deque<std::uint64_t> resent_ids_;

@@ -19,6 +19,7 @@ void ReaderChannel::submit_call(Call call, std::initializer_list<Bytes> trailer,
   call.callback = [self = shared_from_this(), callback = std::move(callback)](
                       const Call& /*call*/, const Result<Reply>& reply) {
     if (reply) {
+      self->attachment_channel_->update_route(self->channel_->get_route().configuration);
       self->feature_level_ =
           std::max<std::uint32_t>(self->feature_level_, reply->response.feature_level);
     }

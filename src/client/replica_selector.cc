@@ -7,6 +7,12 @@
 #include "base/tuning.h"
 
 namespace ramvol {
+namespace {
+
+// A link costs a handshake and about 20 packets, which fewer batches would not recover.
+constexpr std::size_t kMinBatchesPerConnect = 16;
+
+}  // namespace
 
 ReplicaSelector::ReplicaSelector(Runtime& runtime, const LinkTable& links,
                                  const Configuration& configuration)
@@ -42,11 +48,6 @@ ReplicaSelector::Voter* ReplicaSelector::find_voter(ReplicaId replica_id) {
 
 bool ReplicaSelector::is_usable(const Voter& voter) const {
   return !voter.has_failed && links_.find_connection(voter.member->incarnation) != kNoConnection;
-}
-
-bool ReplicaSelector::has_usable_local_voter() const {
-  const auto voter = std::ranges::find(voters_, only_local_id_, &Voter::replica_id);
-  return voter != voters_.end() && is_usable(*voter);
 }
 
 const Member* ReplicaSelector::select_server(ReplicaId preferred_id) const {
@@ -128,14 +129,32 @@ void ReplicaSelector::record_round_trip(ReplicaId replica_id, Duration round_tri
 
 bool ReplicaSelector::check_survey(Time now) {
   ++unsurveyed_batch_count_;
-  if (now < survey_time_ ||
-      (unsurveyed_batch_count_ < client_tuning::kMinBatchesPerSurvey &&
-       std::ranges::all_of(voters_, [&](const Voter& voter) { return is_usable(voter); }))) {
+  if (now < survey_time_ || (unsurveyed_batch_count_ < client_tuning::kMinBatchesPerSurvey &&
+                             std::ranges::none_of(
+                                 voters_,
+                                 [&](const Voter& voter) {
+                                   return unsurveyed_batch_count_ >= kMinBatchesPerConnect
+                                              ? !is_usable(voter)
+                                              : voter.has_failed;
+                                 }))) {
     return false;
   }
   survey_time_ = now + client_tuning::kSurveyInterval;
   unsurveyed_batch_count_ = 0;
   return true;
+}
+
+bool ReplicaSelector::has_usable_local_voter() const {
+  const auto voter = std::ranges::find(voters_, only_local_id_, &Voter::replica_id);
+  return voter != voters_.end() && is_usable(*voter);
+}
+
+const Member* ReplicaSelector::check_local_probe(Time now) {
+  if (only_local_id_ == kNoReplica || now < local_probe_time_ || has_usable_local_voter()) {
+    return nullptr;
+  }
+  local_probe_time_ = now + client_tuning::kSurveyInterval;
+  return configuration_.find_member(only_local_id_);
 }
 
 }  // namespace ramvol

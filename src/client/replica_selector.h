@@ -18,8 +18,6 @@ class ReplicaSelector {
   // Returns the voter on this machine, or kNoReplica if there is none or more than one.
   [[nodiscard]] ReplicaId get_only_local_id() const { return only_local_id_; }
   [[nodiscard]] bool has_local_voter() const { return has_local_voter_; }
-  // Returns whether select_server() returns the only local voter.
-  [[nodiscard]] bool has_usable_local_voter() const;
 
   // Returns the only local voter, or else the near voter with the fewest open pages. Clients break
   // ties differently. Unless `preferred_id` is kNoReplica, others serve only its excess load.
@@ -40,9 +38,12 @@ class ReplicaSelector {
   void record_failure(ReplicaId replica_id);
   void record_round_trip(ReplicaId replica_id, Duration round_trip_time);
 
-  // Call it for each batch of reads that could use another voter. Returns whether all members
-  // should now be probed, which opens their links and measures their round-trip times.
+  // Call it for each batch of reads that could use a witness or another server. Returns whether all
+  // members should now be probed, which opens their links and measures their round-trip times.
   bool check_survey(Time now);
+  [[nodiscard]] bool has_usable_local_voter() const;
+  // Returns the only local voter if it should now be probed, because it is not usable, or null.
+  const Member* check_local_probe(Time now);
 
  private:
   struct Voter {
@@ -64,6 +65,7 @@ class ReplicaSelector {
   ReplicaId only_local_id_ = kNoReplica;
   bool has_local_voter_ = false;
   Time survey_time_{};
+  Time local_probe_time_{};
   std::size_t unsurveyed_batch_count_ = 0;
 };
 

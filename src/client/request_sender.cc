@@ -22,6 +22,11 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
     request.writer_term = {};
     request.attachment_id = route_.layer_key;
   }
+  // A probe or an attach causes no payload, and may be the only use of its link.
+  if (request.type != RequestType::kProbe &&
+      (request.flags & ClientRequest::kAsksForParameters) == 0) {
+    dispatcher_.get_links().request_control_connection(member.incarnation);
+  }
   absl::InlinedVector<Bytes, 8> payload;
   for (const auto& [extent, data] : call.batch.get_operations()) {
     if (data != nullptr) {

@@ -129,7 +129,11 @@ void Session::start_renewal() {
 }
 
 void Session::start_standby_renewal(Dispatcher& dispatcher) {
-  std::make_shared<StandbyRenewer>(dispatcher, channel_->get_route(), grant_, renewal_record_)
+  const bool may_use_node = is_sealed_ && !is_writer() &&
+                            feature_level_ >= kNodeRenewalFeatureLevel &&
+                            !dispatcher.get_options().local_node_addresses.empty();
+  std::make_shared<StandbyRenewer>(dispatcher, channel_->get_route(), grant_, renewal_record_,
+                                   may_use_node)
       ->renew_if_overdue();
 }
 
@@ -186,6 +190,7 @@ void Session::submit_renewal(Time now) {
   if (is_sealed_ && !is_writer()) {
     return renew_sealed_volume(now);
   }
+  renewal_record_->record_attempt(now);
   Call call = create_renewal(grant_, channel_->get_group_clock(), now);
   call.callback = [weak_self = weak_from_this()](const Call& renewal, const Result<Reply>& reply) {
     if (const auto self = weak_self.lock()) {

@@ -7,6 +7,11 @@
 namespace ramvol {
 namespace {
 
+// Of the target's silence after a probe. With kStallTime, it ends before the earliest election.
+constexpr Duration kSearchDelay = 500ms;
+// A deposed leader that keeps restarting never steps down, and still answers as the leader.
+constexpr Duration kMaxStallTimeWithoutSearch = 2s;
+
 Time get_probe_send_time(const ClientResponse& response) {
   return Time(Duration(static_cast<Duration::rep>(response.tag.attempt)));
 }
@@ -29,7 +34,33 @@ bool TargetTracker::is_unreachable() const {
          dispatcher_.get_links().has_failed(target->incarnation);
 }
 
+void TargetTracker::set_read_target(ReplicaId replica_id) {
+  if (!is_lost_ && !is_pinned_ && route_.configuration.find_member(replica_id) != nullptr) {
+    target_id_ = replica_id;
+  }
+}
+
+void TargetTracker::start_search() {
+  search_time_ = Duration::max();
+  if (!std::exchange(has_started_search_, true)) {
+    is_probe_due_ = true;
+    sender_.request_send();
+  }
+}
+
+// Every replica serves a layer, so its clients need not wait for an election.
+bool TargetTracker::is_searching() const {
+  const Member* target = find_target();
+  return has_started_search_ || route_.is_layer() || target == nullptr ||
+         clock_.get_stall_time(dispatcher_.get_running_time()) >= kMaxStallTimeWithoutSearch ||
+         dispatcher_.get_links().is_refused(target->incarnation);
+}
+
 void TargetTracker::check_probe_timer(Duration now) {
+  if (now >= search_time_) {
+    start_search();
+    probe_time_ = now;
+  }
   if ((is_lost_ || clock_.get_stall_time(now) >= client_tuning::kStallTime) && now >= probe_time_) {
     probe_time_ = now + client_tuning::kMaxProbeInterval;  // An answer shortens it.
     is_probe_due_ = is_probe_unanswered_ = true;
@@ -38,23 +69,37 @@ void TargetTracker::check_probe_timer(Duration now) {
 }
 
 void TargetTracker::send_due_probes(Duration write_wait_time) {
-  if (std::exchange(is_probe_due_, false) && !is_pinned_) {
-    send_probes(write_wait_time);
+  if (!std::exchange(is_probe_due_, false) || is_pinned_) {
+    return;
+  }
+  const bool probes_all_members = is_searching();
+  if (!probes_all_members) {
+    search_time_ = std::min(search_time_, dispatcher_.get_running_time() + kSearchDelay);
+  }
+  for (const Member& member : route_.configuration.get_members()) {
+    if (probes_all_members || member.replica_id == target_id_ ||
+        dispatcher_.get_links().find_connection(member.incarnation) != kNoConnection) {
+      send_probe(member, write_wait_time);
+    }
+  }
+}
+
+void TargetTracker::send_probes() const {
+  for (const Member& member : route_.configuration.get_members()) {
+    send_probe(member);
   }
 }
 
 // The attempt of such a probe is its send time, so the answer gives the round-trip time.
-void TargetTracker::send_probes(Duration write_wait_time) const {
+void TargetTracker::send_probe(const Member& member, Duration write_wait_time) const {
   const auto attempt =
       static_cast<std::uint64_t>(dispatcher_.get_runtime().get_time().time_since_epoch().count());
   LinkTable& links = dispatcher_.get_links();
   const auto members = route_.configuration.get_members();
-  for (const Member& member : members) {
-    sender_.send_probe(links.acquire_connection(member), member, attempt, write_wait_time);
-    // For a token, only the members of its own volume forward.
-    for (const Member& other : route_.is_layer() ? members.first(0) : members) {
-      links.suggest_proxy(member.incarnation, other.address);
-    }
+  sender_.send_probe(links.acquire_connection(member), member, attempt, write_wait_time);
+  // For a token, only the members of its own volume forward.
+  for (const Member& other : route_.is_layer() ? members.first(0) : members) {
+    links.suggest_proxy(member.incarnation, other.address);
   }
 }
 
@@ -96,6 +141,10 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
     }
   }
   if (!can_be_target(response)) {
+    if (response.replica_id == target_id_ &&
+        (is_lost_ || clock_.get_stall_time(now) >= client_tuning::kStallTime)) {
+      start_search();
+    }
     return false;
   }
   leader_term_ = response.raft_term;
@@ -117,6 +166,10 @@ bool TargetTracker::handle_probe_response(const ClientResponse& response) {
 
 void TargetTracker::record_leader_answer(const ClientResponse& response) {
   const Duration now = dispatcher_.get_running_time();
+  if (response.replica_id == target_id_ && !is_lost_) {
+    has_started_search_ = false;
+    search_time_ = Duration::max();
+  }
   if (clock_.get_answer_age(now) >= client_tuning::kMinProbeInterval) {
     const bool is_congested = response.has_flag(ClientResponse::kIsCongested);
     const bool is_moving = is_congested || sender_.is_queue_moving();
@@ -142,7 +195,8 @@ bool TargetTracker::needs_another_retry() const {
 bool TargetTracker::start_route_lookup(Duration now) {
   return clock_.get_stall_time(now) >=
              (is_lost_ ? client_tuning::kStallTime : client_tuning::kMaxProbeInterval) &&
-         now >= lookup_time_ && !is_pinned_ && !std::exchange(is_lookup_pending_, true);
+         now >= lookup_time_ && !is_pinned_ && is_searching() &&
+         !std::exchange(is_lookup_pending_, true);
 }
 
 void TargetTracker::end_route_lookup() {

@@ -1,5 +1,9 @@
 // Finds the replica to which a channel sends its calls: it probes the members for their leader, and
 // decides when to retry and when to ask the root group for the route.
+//
+// A slow or restarting target delays all its clients at once. So a probe opens a link only to the
+// target, until that denies being the leader or has been silent for long enough to be replaced.
+// Only then does the search start, which uses all members and the root group.
 #pragma once
 
 #include <optional>
@@ -28,6 +32,10 @@ class TargetTracker {
     return is_lost_ || is_retry_pending_ ? nullptr : find_target();
   }
 
+  // Any voter serves reads. Call these two only while no call is open.
+  void set_read_target(ReplicaId replica_id);
+  void restore_target() { set_read_target(route_.leader_hint); }
+
   // Returns whether the target should count as lost, because no link to it is open or expected.
   [[nodiscard]] bool is_unreachable() const;
 
@@ -37,16 +45,20 @@ class TargetTracker {
     probe_time_ = {};
   }
 
-  // The next send_due_probes() then probes all members.
+  // Call it on evidence that the target does not lead. The search ends when a leader answers.
+  void start_search();
+
+  // The next send_due_probes() then probes the members.
   void request_probes() { is_probe_due_ = true; }
   void request_probes_if_lost() { is_probe_due_ |= is_lost_; }
   void handle_link_opened() { is_probe_due_ |= is_lost_ || is_probe_unanswered_; }
   void check_probe_timer(Duration now);
   // See RequestType::kProbe for `write_wait_time`.
   void send_due_probes(Duration write_wait_time);
-  void send_probes(Duration write_wait_time = {}) const;
+  void send_probes() const;
+  void send_probe(const Member& member, Duration write_wait_time = {}) const;
 
-  // `response` must answer a probe of send_probes().
+  // `response` must answer a probe of send_probe().
   [[nodiscard]] Duration get_round_trip_time(const ClientResponse& response) const;
   // Returns whether a leader has become the target, and so needs every open call.
   bool handle_probe_response(const ClientResponse& response);
@@ -66,6 +78,7 @@ class TargetTracker {
   void end_route_lookup();
 
  private:
+  [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool can_be_target(const ClientResponse& response);
 
   Dispatcher& dispatcher_;
@@ -77,6 +90,8 @@ class TargetTracker {
   ReplicaId target_id_;
   bool is_lost_;
   RaftTerm leader_term_{};  // The highest in which a replica has answered as the leader.
+  bool has_started_search_ = false;
+  Duration search_time_ = Duration::max();  // In running time, while the target owes an answer.
   bool is_probe_due_ = false;
   bool is_probe_unanswered_ = false;  // No member has answered since the timer last probed.
   bool is_retry_pending_ = false;

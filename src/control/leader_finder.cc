@@ -13,6 +13,11 @@
 namespace ramvol {
 namespace {
 
+// How long a client waits for a node that has answered the handshake. Its daemon runs, and it may
+// hold the probe for kMaxFirstProbeDelay.
+constexpr Duration kRunningNodeAnswerWait = 1s;
+constexpr std::ptrdiff_t kMaxAnswerWaitDoublings = 2;
+
 Error make_late_answer_error() {
   return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
 }
@@ -226,17 +231,33 @@ void LeaderFinder::probe_next_candidate() {
         [this, address](const RpcResult& result) { handle_probe_result(address, result); },
         /*awaits_handshake=*/true);
     if (!has_answered && !is_silent_gateway) {
-      return schedule_hedge(address, ControlTuning::kAnswerHedgeDelay);
+      return schedule_hedge(address, get_answer_wait());
     }
   }
   is_backing_off_ = true;
   timers_.reschedule(timer_, take_round_delay(), [this] { start_round(); });
 }
 
+// If several nodes have accepted a client's connection and stay silent, they are more likely to
+// have a backlog than to be paused, and each further connection adds to that.
+Duration LeaderFinder::get_answer_wait() const {
+  if (options_.is_node) {
+    return ControlTuning::kAnswerHedgeDelay;
+  }
+  const std::ptrdiff_t waiting_count =
+      std::ranges::count_if(candidates_, [this](const auto& entry) {
+        return entry.second.is_probing && entry.first != local_address_ &&
+               channel_.is_awaiting_handshake({entry.first});
+      });
+  return ControlTuning::kAnswerHedgeDelay * (1 << std::min(waiting_count, kMaxAnswerWaitDoublings));
+}
+
 // The wait has steps, so that a stall of this process does not count as the candidate's silence.
 void LeaderFinder::schedule_hedge(const Address& address, Duration answer_wait) {
   timers_.reschedule(timer_, ControlTuning::kConnectHedgeDelay, [=, this] {
-    if (answer_wait > 0s && channel_.is_established({address})) {
+    if (!options_.is_node && channel_.check_handshake_progress({address})) {
+      schedule_hedge(address, std::max(answer_wait, kRunningNodeAnswerWait));
+    } else if (answer_wait > 0s && channel_.is_established({address})) {
       schedule_hedge(address, answer_wait - ControlTuning::kConnectHedgeDelay);
     } else {
       probe_next_candidate();

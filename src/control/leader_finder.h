@@ -99,6 +99,7 @@ class LeaderFinder {
   [[nodiscard]] bool is_unlisted_local_node(const Address& address) const;
   void enqueue_alternative_gateway();
   void probe_next_candidate();
+  [[nodiscard]] Duration get_answer_wait() const;
   void schedule_hedge(const Address& address, Duration answer_wait);
   void handle_probe_result(const Address& address, const RpcResult& result);
   void probe_through_node(const Address& proxy_address, const control::ProbeResponse& probe);

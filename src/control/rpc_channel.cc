@@ -56,6 +56,10 @@ bool RpcChannel::is_awaiting_handshake(const Path& path) const {
          runtime_.get_time() < connections_.at(connection_ids_.at(path)).handshake_deadline;
 }
 
+bool RpcChannel::check_handshake_progress(const Path& path) {
+  return is_awaiting_handshake(path) && runtime_.check_transfer_progress(connection_ids_.at(path));
+}
+
 void RpcChannel::extend_timeouts(const Path& path) {
   if (!is_established(path)) {
     return;

@@ -45,6 +45,9 @@ class RpcChannel final : private ConnectionHandler {
   // it.
   [[nodiscard]] bool is_awaiting_handshake(const Path& path) const;
 
+  // Returns whether the node's daemon has sent a part of its handshake since the previous call.
+  bool check_handshake_progress(const Path& path);
+
   // Restarts the timeouts on `path`, unless its machine has not accepted the connection, or that
   // has been silent for ControlTuning::kMaxOverloadSilence.
   void extend_timeouts(const Path& path);

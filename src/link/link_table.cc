@@ -12,6 +12,9 @@ namespace {
 // How long an attempt waits for a daemon whose kernel has accepted it: 8 s. If a slow CPU needs
 // longer for all handshakes than each may take, none ever completes.
 constexpr int kMaxAcceptScans = 4 * link_tuning::kMaxSilentScans;
+// How much later the probes start if the daemon seems stalled: 3 s. A middlebox that acknowledges
+// bytes and then drops them looks the same, so the probes must still precede a call's timeout.
+constexpr int kMaxStalledScans = 12;
 constexpr int kMaxIdleTimeoutDoublings = 6;
 
 }  // namespace
@@ -31,7 +34,7 @@ LinkTable::Link* LinkTable::find_link(Incarnation node) const {
 LinkTable::Link& LinkTable::find_or_add_link(Incarnation node) {
   Link*& link = node_links_[node];
   if (link == nullptr) {
-    link = &(links_[node] = {.node = node});
+    link = &(links_[node] = {.node = node, .needs_control = !is_client()});
   }
   return *link;
 }
@@ -77,11 +80,18 @@ ConnectionId LinkTable::find_bypass_connection(Incarnation node) {
   return link->control_id;
 }
 
+void LinkTable::request_control_connection(Incarnation node) {
+  if (Link* link = find_link(node)) {
+    link->needs_control = true;
+  }
+}
+
 ConnectionId LinkTable::acquire_control_connection(Incarnation node) {
   Link* link = find_link(node);
   if (link == nullptr) {
     return kNoConnection;
   }
+  link->needs_control = true;
   if (std::exchange(link->control_time, Time::min()) != Time::min() &&
       link->control_id == kNoConnection) {
     start_control_connection(*link);
@@ -123,6 +133,11 @@ bool LinkTable::is_backlog_moving(Incarnation node, Duration max_age) const {
 bool LinkTable::is_gone(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_gone;
+}
+
+bool LinkTable::is_refused(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr && link->is_refused;
 }
 
 bool LinkTable::has_failed(Incarnation node) const {
@@ -186,6 +201,7 @@ void LinkTable::open_link(Link& link) {
 void LinkTable::close_link(Link& link) {
   close_connection(link.connection_id);
   close_connection(link.control_id);
+  link.has_control_answer = link.is_daemon_stalled = false;
   if (!link.is_open) {
     link.path.proxy_address.reset();
   }
@@ -276,10 +292,12 @@ void LinkTable::handle_frame(ConnectionId connection_id, const Frame& frame) {
                                 FlowStatus::kHasLossyPeer) != 0) {
     loss_warning_time_ = runtime_.get_time();
   }
+  link.has_control_answer |=
+      link.control_id == connection_id && link.awaiting_scan_count >= link_tuning::kPingScans;
   // After a cut in one direction, the node's statuses still arrive, but without a pong.
   if (link.connection_id == connection_id &&
       (frame.type != FrameType::kFlowStatus || !flow_.is_stalled(connection_id))) {
-    link.is_awaiting_frame = false;
+    link.is_awaiting_frame = link.has_control_answer = link.is_daemon_stalled = false;
     link.silent_scan_count = link.awaiting_scan_count = 0;
     if (!link.is_open) {
       handle_hello(link, frame);
@@ -340,8 +358,28 @@ void LinkTable::handle_close(ConnectionId connection_id, CloseReason reason) {
 // Returns whether the node's kernel has taken the connection and all its bytes, but the daemon has
 // yet to answer. The path then works, and another attempt would only queue behind this one.
 bool LinkTable::is_awaiting_accept(const Link& link) const {
-  return !link.is_open && !link.path.proxy_address && !runtime_.is_connecting(link.connection_id) &&
-         !runtime_.is_retransmitting(link.connection_id);
+  return !link.is_open && !link.path.proxy_address && is_acknowledged(link.connection_id);
+}
+
+bool LinkTable::is_acknowledged(ConnectionId connection_id) const {
+  return !runtime_.is_connecting(connection_id) && !runtime_.is_retransmitting(connection_id);
+}
+
+bool LinkTable::may_carry_payload(const Link& link) const {
+  return link.needs_control || !control_role_;
+}
+
+bool LinkTable::detect_stalled_daemon(const Link& link) const {
+  const Address& address = link.path.node_address;
+  const bool is_direct = link.is_inbound ? runtime_.get_peer_ip(link.connection_id) == address.ip
+                                         : !link.path.proxy_address;
+  if (!is_direct || !is_acknowledged(link.connection_id)) {
+    return false;
+  }
+  // A path that drops the node's large packets acknowledges too, but passes the control connection.
+  return !link.is_open || !may_carry_payload(link) || runtime_.is_local_address(address) ||
+         (link.control_id != kNoConnection && !link.has_control_answer &&
+          is_acknowledged(link.control_id));
 }
 
 // Returns whether the link has awaited a frame for too long, without moving any part of one.
@@ -360,14 +398,21 @@ bool LinkTable::check_silence(Link& link) {
   }
   if (++link.awaiting_scan_count % link_tuning::kPingScans == 0) {
     flow_.send_ping(link.connection_id);
+    if (!has_progress) {
+      flow_.send_ping(link.control_id);
+    }
   }
   if (has_progress) {
+    link.has_control_answer = false;
     link.transfer_scan_count = link_tuning::kMaxSilentScans;
     link.silent_scan_count = link.outage_scan_count = 0;
   }
   // On a lossy link, a new connection would need more packets than the retransmission does.
   const bool is_saturated = flow_.is_saturated() || flow_.is_peer_saturated(link.connection_id);
-  if (++link.silent_scan_count <= (is_saturated ? 2 : 1) * link_tuning::kMaxSilentScans) {
+  link.is_daemon_stalled =
+      ++link.silent_scan_count > link_tuning::kPingScans && detect_stalled_daemon(link);
+  if (link.silent_scan_count <=
+      (is_saturated || link.is_daemon_stalled ? 2 : 1) * link_tuning::kMaxSilentScans) {
     return false;
   }
   // A saturated link may have dropped the answer, whose retransmissions this side cannot see.
@@ -376,7 +421,7 @@ bool LinkTable::check_silence(Link& link) {
 
 // A client on the node's machine needs none: its data connection has no queue that it could pass.
 void LinkTable::start_control_connection(Link& link) {
-  if (control_role_ && link.is_open && !link.is_inbound &&
+  if (control_role_ && link.needs_control && link.is_open && !link.is_inbound &&
       runtime_.get_time() >= link.control_time &&
       (!is_client() || !runtime_.is_local_address(link.path.node_address))) {
     link.control_id = start_connection(link, /*is_control=*/true);
@@ -388,8 +433,8 @@ void LinkTable::scan_control_connection(Link& link) {
   if (link.control_id == kNoConnection) {
     start_control_connection(link);
   } else if (std::exchange(link.has_used_control, false)) {
-    if (flow_.get_state(link.control_id).ping_age >
-        link_tuning::kMaxSilentScans * link_tuning::kScanInterval) {
+    if (!link.is_daemon_stalled && flow_.get_state(link.control_id).ping_age >
+                                       link_tuning::kMaxSilentScans * link_tuning::kScanInterval) {
       close_connection(link.control_id);
     }
     flow_.send_ping(link.control_id);
@@ -453,13 +498,23 @@ bool LinkTable::has_other_path(const Link& link, const Address& proxy_address) c
          !runtime_.is_local_address(proxy_address);
 }
 
+// If this machine's own link has stalled, that holds for every node.
+bool LinkTable::is_silent_address(const Address& address) const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    return link.path.node_address == address && link.is_awaiting_frame &&
+           link.idle_scan_count <= link_tuning::kMaxSilentScans &&
+           link.outage_scan_count >= link_tuning::kPingScans;
+  });
+}
+
 // Every other round starts with the suggested proxies.
 std::vector<Address> LinkTable::select_proxies(const Link& link) const {
   std::vector<Address> addresses;
   for (const auto& [node, other] : links_) {
     const Address& address = other.path.node_address;
     if (other.is_open && other.outage_scan_count < link_tuning::kOutageScans &&
-        !other.path.proxy_address && has_other_path(link, address)) {
+        !other.is_daemon_stalled && !other.path.proxy_address && has_other_path(link, address)) {
       addresses.push_back(address);
       std::swap(addresses.back(), addresses[runtime_.generate_random() % addresses.size()]);
     }
@@ -467,8 +522,10 @@ std::vector<Address> LinkTable::select_proxies(const Link& link) const {
 
   if (addresses.empty() || link.outage_scan_count / link_tuning::kMaxSilentScans % 2 == 0) {
     for (const Address& address : link.suggested_proxies) {
-      std::erase(addresses, address);
-      addresses.insert(addresses.begin(), address);
+      if (!is_silent_address(address)) {
+        std::erase(addresses, address);
+        addresses.insert(addresses.begin(), address);
+      }
     }
   }
   addresses.resize(std::min(addresses.size(), link_tuning::kProbedProxyCount));
@@ -488,26 +545,39 @@ void LinkTable::probe_paths(Link& link) {
   if (link.idle_scan_count > link_tuning::kMaxReconnectScans || link.is_gone || address.port == 0) {
     return;
   }
+  if (link.outage_scan_count == 0) {
+    link.stalled_scan_count = 0;
+  } else if (link.is_daemon_stalled && link.outage_scan_count == link_tuning::kSuspectScans - 1 &&
+             ++link.stalled_scan_count <= kMaxStalledScans) {
+    mark_rare_branch("link.await_stalled_daemon");
+    return;
+  }
   const Time now = runtime_.get_time();
   const Time deadline = now + link_tuning::kMaxSilentScans * link_tuning::kScanInterval;
   link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
   const int phase = link.outage_scan_count % link_tuning::kMaxSilentScans;
   // On a full link, padding would add to the load that has caused the silence.
   const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id);
+  // An unpadded probe could show no more than the control connection's answer has.
+  if (!is_padded && link.has_control_answer && !link.path.proxy_address) {
+    link.outage_scan_count = 0;
+    return;
+  }
   // There, a return to the direct path would also cost a slow reconnection, and the queued frames.
   // After a cut in one direction, frames still arrive through the proxy, but no pong does.
   const bool may_leave_proxy =
       link.path.proxy_address && is_padded &&
       (now >= link.direct_probe_time || phase == link_tuning::kProxySuspectScans ||
        (phase < link_tuning::kProxySuspectScans && flow_.is_stalled(link.connection_id)));
+  const bool needs_padding = is_padded && (may_carry_payload(link) || link.path.proxy_address);
   // An attempt to connect is itself a probe of its path.
   if ((phase == link_tuning::kSuspectScans && link.is_open) || may_leave_proxy) {
     link.direct_probe_time = now + link_tuning::kDirectProbeInterval;
-    prober_.start_probe(link.node, {address}, deadline, is_padded);
+    prober_.start_probe(link.node, {address}, deadline, needs_padding);
   }
   if (phase == link_tuning::kOutageScans && should_probe_proxies(link)) {
     for (const Address& proxy_address : select_proxies(link)) {
-      prober_.start_probe(link.node, {address, proxy_address}, deadline, is_padded);
+      prober_.start_probe(link.node, {address, proxy_address}, deadline, needs_padding);
     }
   }
 }

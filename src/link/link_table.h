@@ -3,7 +3,11 @@
 // reconnects by itself while it is in use. If the node is silent, the link probes paths through
 // other nodes, and uses the first that works until the direct path works again.
 //
-// From its first scan on, a link also has a control connection, which carries no payload.
+// A node whose kernel acknowledges every byte, and whose daemon answers on no connection, is busy
+// or paused. More connections would only add to its backlog, so its link waits some seconds longer.
+//
+// From its first scan on, a link also has a control connection, which carries no payload. A
+// client's link has one only on request.
 //
 // A node can have thousands of clients. So a client's link that closes while it awaits no frame
 // stays closed until acquire_connection(), which an owner with open requests calls after kClosed.
@@ -65,6 +69,8 @@ class LinkTable final : public ConnectionHandler {
   // congested, and otherwise kNoConnection. Send a copy of each control message on it: either may
   // be waiting for a retransmission.
   ConnectionId find_bypass_connection(Incarnation node);
+  // A client calls it with each request that may cause or have to pass a payload.
+  void request_control_connection(Incarnation node);
   // Returns the control connection to send on, or kNoConnection. The first call for an open link
   // starts it, without kControlDelay.
   ConnectionId acquire_control_connection(Incarnation node);
@@ -82,6 +88,8 @@ class LinkTable final : public ConnectionHandler {
   [[nodiscard]] bool is_backlog_moving(Incarnation node, Duration max_age = Duration::max()) const;
   // Returns whether another incarnation has answered at the node's address.
   [[nodiscard]] bool is_gone(Incarnation node) const;
+  // Returns whether the link has reported kRefused since it was last open.
+  [[nodiscard]] bool is_refused(Incarnation node) const;
 
   // Returns whether the last connection or attempt has failed, and none has opened since.
   [[nodiscard]] bool has_failed(Incarnation node) const;
@@ -122,8 +130,11 @@ class LinkTable final : public ConnectionHandler {
     std::vector<Address> suggested_proxies;  // The latest.
     ConnectionId connection_id{};
     ConnectionId control_id{};
-    bool has_used_control = false;  // Since the last scan.
-    Time control_time{};            // When the side that opened the link opens that too.
+    bool needs_control = false;
+    bool has_control_answer = false;  // While the data connection has left a ping unanswered.
+    bool is_daemon_stalled = false;   // At the last scan.
+    bool has_used_control = false;    // Since the last scan.
+    Time control_time{};              // When the side that opened the link opens that too.
     bool is_open = false;
     bool is_inbound = false;
     bool is_refused = false;
@@ -138,6 +149,7 @@ class LinkTable final : public ConnectionHandler {
     int awaiting_scan_count = 0;
     int idle_scan_count = 0;
     int outage_scan_count = 0;    // Like silent_scan_count, over all attempts to connect.
+    int stalled_scan_count = 0;   // Of this outage, which outage_scan_count omits.
     int transfer_scan_count = 0;  // Left until is_transferring() ends.
     Backoff backoff{1ms, 250ms};
     Time connect_time{};                          // The earliest next attempt.
@@ -164,6 +176,9 @@ class LinkTable final : public ConnectionHandler {
   void report_refusal(Link& link);
   void handle_hello(Link& link, const Frame& frame);
   [[nodiscard]] bool is_awaiting_accept(const Link& link) const;
+  [[nodiscard]] bool is_acknowledged(ConnectionId connection_id) const;
+  [[nodiscard]] bool may_carry_payload(const Link& link) const;
+  [[nodiscard]] bool detect_stalled_daemon(const Link& link) const;
   bool check_silence(Link& link);
   void start_control_connection(Link& link);
   void scan_control_connection(Link& link);
@@ -173,6 +188,7 @@ class LinkTable final : public ConnectionHandler {
   }
   void scan_links();
   [[nodiscard]] bool has_other_path(const Link& link, const Address& proxy_address) const;
+  [[nodiscard]] bool is_silent_address(const Address& address) const;
   [[nodiscard]] std::vector<Address> select_proxies(const Link& link) const;
   [[nodiscard]] bool should_probe_proxies(const Link& link) const;
   void probe_paths(Link& link);

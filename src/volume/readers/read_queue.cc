@@ -11,6 +11,8 @@ namespace ramvol {
 namespace {
 
 constexpr std::size_t kRetainedReadCount = 512;  // A larger burst gives its memory back.
+// A replica holds this many even if the requests of other volumes have filled the node's heap.
+constexpr std::size_t kReservedReadCount = 4;
 constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
 }  // namespace
@@ -67,7 +69,7 @@ void ReadQueue::add_read(const Requester& requester, const ClientRequest& reques
 
 void ReadQueue::wait_for_round(PendingRead read) {
   const std::size_t heap_bytes = sizeof(PendingRead) + read.extents.size();
-  if (read.requester.connection_id != kNoConnection &&
+  if (read.requester.connection_id != kNoConnection && reads_.size() >= kReservedReadCount &&
       (reads_.size() >= volume_tuning::kMaxPendingReads ||
        !context_.can_hold_request(waiting_bytes_, heap_bytes))) {
     responder_.send_response(read.requester, Verdict::kRetry);

@@ -144,6 +144,9 @@ std::shared_ptr<Socket> Network::connect_socket(Host& source, const Address& add
     scheduler_.report_violation("{} connects to address={}, which no host has", source.get_name(),
                                 address);
   }
+  if (connect_observer_) {
+    connect_observer_(source, *destination->second);
+  }
   const auto ends = std::make_shared<std::array<Socket, 2>>();
   auto& [initiator, acceptor] = *ends;
   initiator.host = &source;
@@ -188,7 +191,8 @@ bool Network::is_transferring(const Socket& socket) const {
 
 bool Network::is_retransmitting(const Socket& socket) const {
   return socket.congestion.is_retransmission_pending ||
-         (!socket.sent_packets.empty() && !can_deliver_packet(socket));
+         (!socket.sent_packets.empty() && !can_deliver_packet(socket)) ||
+         (socket.has_lost_acknowledgement && !is_reachable(*socket.peer->host, *socket.host));
 }
 
 Packet Network::read_packet(Socket& socket) {
@@ -263,7 +267,7 @@ void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
     send_close(acceptor, CloseReason::kRefused);
     return;
   }
-  socket->has_reached_listener = true;
+  socket->has_reached_listener = acceptor->has_reached_listener = true;
   destination.backlog_.push_back(acceptor);
   if (destination.process_ != nullptr) {
     destination.process_->request_poll();
@@ -396,6 +400,7 @@ void Network::deliver_packets(const std::shared_ptr<Socket>& socket,
     }
     return;
   }
+  socket->has_lost_acknowledgement = !is_reachable(*receiver.host, source);
   const SimulatedTime due_time = scheduler_.get_time() + options_.coalescing_time;
   while (!packets.empty() && packets.front().arrival_time <= due_time &&
          can_deliver_packet(*socket)) {

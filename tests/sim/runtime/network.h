@@ -51,6 +51,7 @@ using FrameFilter =
     std::function<FrameAction(const Host& source, const Host& destination, const Frame& frame)>;
 
 using FrameObserver = std::function<void(const Host& source, const Frame& frame)>;
+using ConnectObserver = std::function<void(const Host& source, const Host& destination)>;
 
 struct Packet {
   enum class Kind : std::uint8_t { kFrame, kAccepted, kClosed };
@@ -78,6 +79,8 @@ struct Socket {
   Principal principal;  // On the accepting end.
   Key initiator_key{};  // On both ends.
   bool is_outbound = false;
+  bool is_from_node = false;             // On the accepting end.
+  bool has_unchecked_handshake = false;  // For Runtime::check_transfer_progress().
 
   ConnectionId connection_id{};  // In the host's process. None while in the backlog.
   ConnectionHandler* handler = nullptr;
@@ -85,6 +88,7 @@ struct Socket {
   bool is_established = false;
   bool is_closed = false;
   bool has_sent_close = false;
+  bool has_lost_acknowledgement = false;  // Of the packet that was delivered last.
 
   std::deque<Packet> queued_packets;  // In the sending process, so lost if that crashes.
   std::size_t queued_bytes = 0;
@@ -133,6 +137,8 @@ class Network {
   void set_frame_filter(FrameFilter filter) { frame_filter_ = std::move(filter); }
   // Like a filter that delivers everything. It belongs to the cluster's checks.
   void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
+  // The observer sees each attempt to connect, also one that never arrives.
+  void set_connect_observer(ConnectObserver observer) { connect_observer_ = std::move(observer); }
   // The editor may change each frame before the observer and the filter see it.
   void set_packet_editor(PacketEditor editor) { packet_editor_ = std::move(editor); }
   // Sends the held frames. They arrive even if their sender has closed the connection or crashed
@@ -193,6 +199,7 @@ class Network {
   FrameFaults frame_faults_;
   FrameFilter frame_filter_;
   FrameObserver frame_observer_;
+  ConnectObserver connect_observer_;
   PacketEditor packet_editor_;
   std::map<Address, Host*> hosts_;
   std::set<std::pair<const Host*, const Host*>> blocked_links_;       // Never iterated.

@@ -100,6 +100,7 @@ ConnectionId Process::connect(const Address& address, ConnectionHandler& handler
   const Credential& credential = credential_.get_credential();
   const auto socket = network_.connect_socket(host_, address, credential.principal);
   socket->is_outbound = true;
+  socket->peer->is_from_node = accept_handler_ != nullptr;
   socket->initiator_key = socket->peer->initiator_key = credential.key;
   return register_socket(socket, handler);
 }
@@ -230,7 +231,8 @@ std::size_t Process::get_queued_bytes(ConnectionId connection_id) {
 
 bool Process::check_transfer_progress(ConnectionId connection_id) {
   const auto entry = sockets_.find(connection_id);
-  return entry != sockets_.end() && network_.is_transferring(*entry->second);
+  return entry != sockets_.end() && (std::exchange(entry->second->has_unchecked_handshake, false) ||
+                                     network_.is_transferring(*entry->second));
 }
 
 IpAddress Process::get_peer_ip(ConnectionId connection_id) {
@@ -379,8 +381,11 @@ void Process::accept_connections() {
     if (busy_end_time_ >= scheduler_.get_time() + kMaxBackgroundTime) {
       return request_poll();
     }
-    const std::shared_ptr<Socket> socket = std::move(host_.backlog_.front());
-    host_.backlog_.pop_front();
+    // The transport gives the handshakes of nodes a time slice of their own.
+    auto position = std::ranges::find_if(host_.backlog_, &Socket::is_from_node);
+    position = position != host_.backlog_.end() ? position : host_.backlog_.begin();
+    const std::shared_ptr<Socket> socket = std::move(*position);
+    host_.backlog_.erase(position);
     if (!socket->received_packets.empty()) {  // The initiator has closed the connection.
       network_.close_socket(socket);
       continue;
@@ -453,7 +458,7 @@ void Process::read_socket(const std::shared_ptr<Socket>& socket) {
     switch (packet.kind) {
       case Packet::Kind::kAccepted:
         charge_handshake(*socket);
-        socket->is_established = true;
+        socket->is_established = socket->has_unchecked_handshake = true;
         flushable_connection_ids_.push_back(socket->connection_id);
         break;
       case Packet::Kind::kFrame:

@@ -138,7 +138,7 @@ TEST_F(CommitRules, KeepAnAttachmentThatADeposedLeaderDoesNotKnow) {
   });
   node_a.resume_host();
   const auto write = successor.start_write(0, "current");
-  cluster.advance_time(400ms);
+  cluster.advance_time(900ms);  // The client probes the other members after 700 ms.
   network.release_held_frames();
   ASSERT_OK(write.wait_for_result());
   const auto read = successor.start_read(0, 7);

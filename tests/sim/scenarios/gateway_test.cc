@@ -229,6 +229,33 @@ TEST_F(WaitingJob, TriesFewOtherGatewaysAndNoVoterIfTheRootHasNoMajority) {
   EXPECT_THAT(contacted_hosts, testing::Each(testing::Not(testing::AnyOfArray(voters))));
 }
 
+TEST_F(WaitingJob, StaysWithASlowGatewayThatHasAnsweredTheHandshake) {
+  filter_control_messages([this](const Host& source, const Host&, const auto&) {
+    return &source == &gateway ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto listing = job.client->call_root(&RootClient::list_volumes);
+  cluster.advance_time(900ms);
+
+  EXPECT_THAT(Network::list_connected_hosts(*job.client), testing::Each(&gateway));
+  network.set_frame_filter({});
+  network.release_held_frames();
+  EXPECT_OK(listing.wait_for_result());
+}
+
+TEST_F(WaitingJob, ConnectsEverMoreSlowlyToNodesThatAcceptAndStaySilent) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.pause_host();
+  }
+  const auto listing = job.client->call_root(&RootClient::list_volumes);
+  cluster.advance_time(2500ms);
+
+  EXPECT_LE(Network::list_connected_hosts(*job.client).size(), 4);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.resume_host();
+  }
+  EXPECT_OK(listing.wait_for_result());
+}
+
 TEST_F(WaitingJob, TriesAPeerOfItsGatewayFirst) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     network.partition_hosts(gateway, node);

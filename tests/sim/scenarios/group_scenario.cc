@@ -49,6 +49,13 @@ void GroupScenario::request_replacement(SimulatedNode& node, std::uint64_t inten
       [&](DataPlane& data_plane) { data_plane.reconfigure(volume_id, intent_id, target); });
 }
 
+void GroupScenario::open_all_links(const Attachment& attachment) {
+  for (int read_count = 0; read_count < 16; ++read_count) {
+    EXPECT_OK(attachment.read_bytes(0, 1));
+  }
+  cluster.advance_time(10ms);
+}
+
 std::string GroupScenario::read_text(std::size_t length) {
   const Result<std::string> text = cluster.attach_reader(volume_id).and_then(
       [&](const Attachment& reader) { return reader.read_bytes(0, length); });

@@ -30,6 +30,9 @@ struct GroupScenario {
   void request_replacement(SimulatedNode& node, std::uint64_t intent_id, ReplicaId replica_id,
                            const Member& successor);
 
+  // Reads until the client of `attachment` has connected to all voters.
+  void open_all_links(const Attachment& attachment);
+
   // Reads stream 0 from offset 0 through a new client. Returns the error name on failure.
   std::string read_text(std::size_t length);
 

@@ -45,7 +45,7 @@ TEST_F(IdleLinks, ReconnectOnlyForTheNextRenewalAndOnlyToTheLeader) {
 }
 
 TEST_F(IdleLinks, ToFollowersClose) {
-  ASSERT_OK(idle_reader.read_bytes(0, 1));
+  open_all_links(idle_reader);
   cluster.advance_time(1s);
   ASSERT_THAT(Network::list_connected_hosts(client), testing::Contains(&node_b));
 
@@ -63,9 +63,7 @@ TEST_F(IdleLinks, OfAWriterOpenToFollowersOnlyForRepeatedConfirmedReads) {
   cluster.advance_time(100ms);
   EXPECT_THAT(Network::list_connected_hosts(writer.get_client()), testing::Each(&node_a));
 
-  ASSERT_OK(writer.read_bytes(0, 1));
-  ASSERT_OK(writer.read_bytes(0, 1));
-  cluster.advance_time(100ms);
+  open_all_links(writer);
 
   EXPECT_THAT(Network::list_connected_hosts(writer.get_client()), testing::Contains(&node_b));
 }

@@ -100,6 +100,35 @@ TEST_F(NodeRenewals, KeepAVolumeWithoutAnyRemoteConnectionOfItsReaders) {
   EXPECT_LE(forwarded_count, 11 * 3) << "one for each interval and replica";
 }
 
+// A second client stands in for the thread of the standby.
+TEST_F(NodeRenewals, AlsoServeTheStandbyOfABlockedReader) {
+  SimulatedClient& client = add_local_client(node, red);
+  SimulatedClient& standby = add_local_client(node, red);
+  standby.get_clock().reset_time(client.get_clock().read_time());
+  const AttachRequest request{red.call_root(&RootClient::find_volume, "hot").value()};
+  std::shared_ptr<VolumeIo> attachment;
+  client.post_task([&] {
+    client.get_data_client().attach(request,
+                                    [&](const auto& result) { attachment = result.value(); });
+  });
+  ASSERT_TRUE(cluster.wait_until([&] { return attachment != nullptr; }));
+  standby.post_task([&] { standby.get_data_client().start_standby_renewal(*attachment); });
+  set_short_ttl();
+  cluster.advance_time(4s);
+
+  client.pause_host();
+  for (const Attachment& reader : readers) {
+    reader.get_client().pause_host();
+  }
+  cluster.advance_time(25s);
+
+  EXPECT_FALSE(is_retired());
+  EXPECT_THAT(Network::list_connected_hosts(standby), testing::ElementsAre(&node));
+  client.resume_host();
+  client.post_task([&] { attachment.reset(); });
+  EXPECT_TRUE(cluster.wait_until([&] { return is_retired(); }, 15s));
+}
+
 TEST_F(NodeRenewals, EndWithTheLastReader) {
   set_short_ttl();
   cluster.advance_time(5s);

@@ -325,8 +325,9 @@ TEST_P(SessionsOfANewLeader, KeepTheOrphanOfAPausedReader) {
   output.remove_file("old");
   cluster.advance_time(1s);
   reader.get_client().pause_host();
+  // However long the change takes, the pause ends just before the session's timeout of 8 s.
+  cluster.get_scheduler().schedule_after(7500ms, [&] { reader.get_client().resume_host(); });
   change_leader();
-  cluster.get_scheduler().schedule_after(4s, [&] { reader.get_client().resume_host(); });
 
   EXPECT_EQ(get_replacement_error(), ENOSPC);
   EXPECT_TRUE(reader.has_file(old_id));

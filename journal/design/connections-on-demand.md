@@ -1,0 +1,75 @@
+# Connections on demand
+
+**Problem.** After [the first changes](fleet-connections.md), a job on 800 nodes still opened 10 TCP connections, and a packet cost those machines about 0.1 ms of CPU time. A stall of the daemons [multiplied the connections](../bugs/slow-daemon-causes-connection-storm.md).
+[The manual](../../docs/design/connections.md) has the resulting rules.
+
+All figures here are **scaled down**: the jobs of `bench/main_job.py` on 12 network namespaces with one node each, TLS and four CPUs. nftables counted the SYNs and packets between namespaces, and told the jobs' from the daemons' by their group id.
+A quarter of the jobs have a replica of their source on their own machine there, against 3% at full size.
+
+## An ordinary job
+
+The limit is no connection at all: the writer's leader is on its machine, and sealed data comes from the node cache. A trace showed three causes of the rest.
+
+| Cause | Change |
+|---|---|
+| The first read of any channel probed all voters, to have a witness for later reads | That waits for 16 batches that could have used another voter. A link costs about 20 packets and two key exchanges, and the first in a process also 3 ms to set up OpenSSL |
+| A reader's first read went to the leader, even beside a local voter | It goes to that voter, whose node already has a connection to the leader |
+| Each of those links got a control connection after 0.25 s | Only a link that carries more than an attach or a probe gets one |
+
+| For each job, one run | Its connections: before, after | Their packets | All packets between machines |
+|---|---|---|---|
+| `pipeline` | 4.39, 0.16 | 88, 5 | 523, 441 |
+| `volume` | 6.85, 1.20 | 130, 25 | 633, 507 |
+| `check` | 2.83, 0.80 | 60, 18 | 173, 131 |
+
+Two tests failed without the early witnesses, and both showed a weakness that the witnesses had hidden. A node whose heap was full of other volumes' writes refused every read that needed a round, so each replica may now hold four.
+And a reader's channel learned of a new configuration only from its own reads, although its session's channel knew it, so it asked a removed replica and lost 0.2 s.
+
+## A slow leader
+
+| Option | Result |
+|---|---|
+| Probe only the leader for as long as it answers | A deposed leader that restarts every 0.8 s never steps down, and hid its successor (`Elections.ReplaceALeaderThatDoesNotReceiveAndKeepsRestarting`) |
+| **The same, but for at most 2 s without a verdict** | Kept |
+| Probe the followers one at a time | Not built. It saves one connection in two, and only once an election is likely |
+
+## A silent node
+
+Longer timeouts would break the bound of 3 s for a broken path. But the two cases differ: the kernel of a busy or paused daemon acknowledges the link's ping, and a broken path makes TCP retransmit.
+That misses a path which drops only the large packets of a reply, so the link also pings its control connection. A middlebox that acknowledges and then drops looks like a stalled daemon, which is why the probes are postponed and not omitted.
+
+On a capped link, the probes moved writers to a proxy and back although their control connections got answers, and each move restarted a large write. Such an answer now ends the search if the probes would be unpadded.
+Attachments then expired on 2 of 36 seeds of `CappedLink.*/2`, against 5 of 24 without that rule and 3 of 24 before any of these changes (simulated).
+
+The simulator had no acknowledgements, so a cut of the reverse direction did not show as a retransmission. It does now. It also reported each accepted connection as still connecting.
+
+| For each of 180 attached jobs, one run | The jobs' connections: before, after | The daemons' | All packets |
+|---|---|---|---|
+| All daemons pause for 0.6 s | 1.82, 0 | 0, 0 | 165, 132 |
+| All daemons pause for 3 s | 16.6, 4.7 | 2.3, 0 | 630, 224 |
+| One daemon pauses for 12 s | 0.56, 0.47 | 2.6, 2.0 | 371, 323 |
+
+The packets include about 14 for each job and second that the daemons send without any fault.
+
+## The second thread
+
+It started when the last confirmation was 3 s old, which says nothing about the main thread. The main thread now records each attempt. One that makes its attempts, but runs too rarely to complete a reconnection, is still covered after 6 s.
+
+## The order of handshakes
+
+| Option | Result |
+|---|---|
+| A second listener for nodes | Not built. The anchor owns the listeners and is not upgraded, and it needs another port in every firewall |
+| Classify by the source address | Not built. Jobs and daemons share their machines |
+| OpenSSL's callback for the ClientHello | Not built. It needs an `SSL` object for each waiting connection, and does not cover plaintext |
+| **Four bytes of the Hello's nonce, read with `MSG_PEEK`** | Kept. Daemons of 0.4.0 take them for the nonce, and the proof covers them |
+
+The daemon accepted 64 connections in each turn, about as many as it completes, so a node would still have waited in the kernel's queue. It now accepts for a time slice.
+
+In a lasting backlog, a queue with one timeout serves each handshake just before it expires. So a key exchange no longer starts in the last of its five seconds. This follows from the code, and was not measured.
+
+## What remains
+
+- A reader without a local voter opens one connection for its attach.
+- After a real election, each client of that volume connects to all its members.
+- A daemon also marks the connections that it opens as a client's proxy.
