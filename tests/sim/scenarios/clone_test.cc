@@ -150,8 +150,13 @@ TEST_F(Clones, ConnectOnlyToTheLocalReplicaOfALayer) {
 
 TEST_F(Clones, ReadALayerWithoutWakingItsGroup) {
   const VolumeId parent_id = create_parent("parent", "inherits");
+  const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
+  cluster.advance_time(1s);
+  // A local link stays open. On a new one the reply can wait for credit, which needs the ticks.
+  SimulatedClient& client = cluster.add_client({.colocated_node = get_voters(parent_id).back()});
   const Attachment clone =
-      cluster.attach_reader(clone_volume("parent", "clone").value().volume_id).value();
+      client.start_attach(clone_id, /*is_writer=*/false).wait_for_result().value();
+  ASSERT_EQ(read_layer(clone, 0), "inherits");
   cluster.advance_time(15s);
   int message_count = 0;
   network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
