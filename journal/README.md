@@ -106,6 +106,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The path of a read](design/read-path.md)
 - [One follower at once, and the other with the heartbeat](design/standby-follower.md)
 - [Keeping slow followers within the log](design/log-retention.md)
+- [Telling a slow node from an overloaded fleet](design/slow-nodes.md)
 - [Renewals as quorum rounds](design/renewal-rounds.md)
 - [When a delayed renewal starts the successor's wait](design/delayed-renewals.md)
 - [One broken path between two machines](design/broken-paths.md)
@@ -219,7 +220,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Tokens filled the root voters and stopped the cluster](bugs/records-filled-the-root.md)
 - [A leader that had missed `--ttl 0s` deleted its volume](bugs/removed-ttl-confirms-retirement.md)
 - [A replaced volume still acknowledged writes](bugs/replaced-volume-acknowledged-writes.md)
-- [A root leader on a very slow link keeps its leadership (open)](bugs/root-leader-on-slow-link.md)
+- [A root leader on a very slow link kept its leadership](bugs/root-leader-on-slow-link.md)
+- [A follower that was paused during an attach delayed the successor](bugs/resumed-follower-delayed-successor.md)
 - [An unfinished creation failed an output](bugs/unfinished-creation-failed-an-output.md)
 - [A creation found its own volume during a rotation](bugs/creation-failed-during-rotation.md)
 - [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)

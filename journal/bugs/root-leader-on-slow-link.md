@@ -1,4 +1,4 @@
-# A root leader on a very slow link keeps its leadership (open)
+# A root leader on a very slow link kept its leadership
 
 **Found by.** An independent tester on separate machines, where 12 of 1,613 jobs failed.
 
@@ -7,9 +7,10 @@
 **Cause.** The root's entries have priority on a full link, so they commit, and no stall is detected. The sessions and the clients' requests have no priority, and wait for retransmissions.
 
 **A failed attempt.** A handover as soon as the link counts as saturated removed the failures in two seeds, and left 40 in the third. It also hands over at 2.5 MB/s, where no job fails today and `RootCappedLink.*` requires the term to stay.
-The trigger probably needs the delay of the sessions, which the leader does not measure yet.
 
-**Test.** `test_jobs_beside_a_root_leader_on_a_very_slow_link`, which is expected to fail.
+**Fix.** A leader that is [much slower than its followers](../design/slow-nodes.md) hands over, and new volumes avoid its machine. One of 24 new seeds still has failed calls, against 17 before.
+
+**Test.** `RootOnVerySlowLink.FailsNoJobOfAnotherMachine`.
 
 ## The error said that no node had answered
 

@@ -32,3 +32,8 @@ A trace showed the cause. The write trickles in at 130 to 300 KB/s, so the link 
 `0a440258` ignored the rate at a ratio of four to one. The slowest write then took over 6 s in 1 of 20 runs with inbound losses, and at most 8.4 s. In both directions one of 20 runs still took 14.7 s.
 But a slow path without losses has prompt round trips too, on its control connections, and `SaturatedLink.*` and `SlowLinks.*` had handovers. Keeping the exception for a moving backlog left two of those three failures, and also counting only
 the round trips of data connections left one. So it is reverted. A rule that separates the two cases needs the losses themselves, such as the receiver's count of out-of-order packets in `TCP_INFO`, which the simulator does not model.
+
+## The fix for the trickle
+
+Once a deliberate handover was allowed on a slow path too, the two cases no longer had to be separated. A node whose link is saturated counts as [slow](../design/slow-nodes.md), and resigns if a write has waited for 2.5 s.
+The slowest write of 72 runs then took 5.1 s, and `test_leader_on_lossy_link_is_replaced` is no longer allowed to fail.

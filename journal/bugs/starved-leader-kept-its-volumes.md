@@ -1,5 +1,7 @@
 # A node with 5% of a CPU kept its leaderships
 
+The rule below was replaced by [a comparison of delays](../design/slow-nodes.md).
+
 **Found by** a run on 100 machines, and reproduced by an independent tester on one: a daemon with 4,000 replicas is stopped for 92 to 95 ms of each 100 ms, while 16 workers run jobs.
 
 **Symptom.** Jobs failed with `no_quorum` although each volume had two healthy replicas.

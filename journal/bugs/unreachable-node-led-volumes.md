@@ -11,4 +11,6 @@ A probe before each admission would miss the running node, and a periodic one is
 
 **Tests.** `test_leader_behind_a_firewall_hands_its_volume_over` and `test_anchor_with_a_loopback_address_does_not_join_other_machines`.
 
-**Cost.** The node still gets new volumes, and the first job of each that it leads waits about 6 s. `status` does not show the fault; only the node's log does.
+After a notice, the node also reports a [delay](../design/slow-nodes.md) of 10 s, so it gets no new volumes. That ends when it accepts a connection, or after five minutes, because nobody may connect to a node without replicas.
+
+**Cost.** The first job that meets the node, and one more every five minutes, waits about 6 s. `status` does not show the fault; only the logs do.

@@ -53,11 +53,17 @@ void ReachabilityGuard::record_failed_connection(const Address& address) {
   failure = {now, node, find_working_link(node)};
 }
 
+void ReachabilityGuard::record_accepted_connection() {
+  accept_time_ = context_.runtime.get_time();
+  context_.delay_meter.set_unreachable(false);
+}
+
 void ReachabilityGuard::handle_notice(Incarnation proxy) {
   if (context_.runtime.get_time() - kMinAcceptSilence < accept_time_ ||
       find_working_link(proxy) == kNoConnection) {
     return;
   }
+  context_.delay_meter.set_unreachable(true);
   std::size_t transfer_count = 0;
   for (const VolumeId volume_id : replicas_.list_volumes()) {
     Replica* replica = replicas_.find_replica(volume_id);

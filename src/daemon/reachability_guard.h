@@ -1,6 +1,7 @@
 // Moves leaderships away from a node that accepts no connections, as behind a firewall. Its groups
 // work over the connections that it opens itself, so only a proxy can notice that no client reaches
-// it. The proxy tells it, and gets the leaderships of their common groups. Not thread-safe.
+// it. The proxy tells it, and gets the leaderships of their common groups. Its DelayMeter
+// then keeps further ones away. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -18,7 +19,7 @@ class ReachabilityGuard {
   void record_failed_connection(const Address& address);
 
   // On the other node.
-  void record_accepted_connection() { accept_time_ = context_.runtime.get_time(); }
+  void record_accepted_connection();
   void handle_notice(Incarnation proxy);
 
  private:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 #include "base/coverage.h"
 #include "link/delay_window.h"
@@ -433,25 +432,30 @@ bool FlowController::is_backlog_moving(ConnectionId connection_id, Duration max_
 Duration FlowController::measure_queueing_delay(
     std::span<const ConnectionId> connection_ids) const {
   const Time now = runtime_.get_time();
-  std::map<IpAddress, Duration> machine_delays;
+  std::map<IpAddress, std::optional<Duration>> machine_delays;
   for (const ConnectionId connection_id : connection_ids) {
     const Peer* peer = find_peer(connection_id);
-    if (peer != nullptr && !peer->is_local && peer->pong_time != Time{} &&
-        now - peer->pong_time < 1s) {
+    if (peer == nullptr || peer->is_local) {
+      continue;
+    }
+    std::optional<Duration>& delay = machine_delays[peer->machine_ip];
+    if (peer->pong_time != Time{} && now - peer->pong_time < 1s) {
       const Duration ping_age = now - std::min(peer->ping_time, now);
-      Duration& delay = machine_delays[peer->machine_ip];
-      delay =
-          std::max(delay, std::max(peer->round_trip_time, ping_age) - peer->min_round_trip_time);
+      const Duration round_trip_time = std::max(peer->round_trip_time, ping_age);
+      delay = std::max(delay, std::optional(round_trip_time - peer->min_round_trip_time));
     }
   }
-  if (machine_delays.size() < 2) {
-    return {};
+  std::vector<Duration> delays;
+  for (const auto& [machine_ip, delay] : machine_delays) {
+    if (delay) {
+      delays.push_back(*delay);
+    }
   }
-  const auto values = std::views::values(machine_delays);
-  std::vector<Duration> delays(values.begin(), values.end());
-  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
-  std::ranges::nth_element(delays, median);
-  return *median;
+  std::ranges::sort(delays);
+  const Duration median = delays.size() < 2 ? Duration::zero() : delays[(delays.size() - 1) / 2];
+  // Most pings pass a link that drops packets, but most transfers wait for a retransmission.
+  return is_saturated_ && machine_delays.size() >= 2 ? std::max(median, tuning_.silence_timeout)
+                                                     : median;
 }
 
 FlowController::State FlowController::get_state(ConnectionId connection_id) const {
@@ -463,7 +467,8 @@ FlowController::State FlowController::get_state(ConnectionId connection_id) cons
   return {.ping_age = now - std::min(peer->ping_time, now),
           .round_trip_time = peer->round_trip_time,
           .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id),
-          .in_flight_bytes = peer->output.get_in_flight_bytes()};
+          .in_flight_bytes = peer->output.get_in_flight_bytes(),
+          .is_local = peer->is_local};
 }
 
 }  // namespace ramvol

@@ -16,12 +16,24 @@ class DelayMeter {
   // Call it at each heartbeat, with LinkTable::measure_queueing_delay().
   void finish_sample(Duration queueing_delay);
 
+  // A node that accepts no connections counts as very slow, until it does or for five minutes.
+  void set_unreachable(bool is_unreachable);
+
   [[nodiscard]] const NodeDelay& get_delay() const { return delay_; }
+  // Returns the median without the delay of the link.
+  [[nodiscard]] Duration get_tick_delay() const { return tick_delay_; }
 
  private:
-  std::array<Duration, 16> samples_{};  // 4 s. A pause of any length is one sample.
+  using Samples = std::array<Duration, 16>;  // 4 s. A pause of any length is one sample.
+
+  static NodeDelay summarize_samples(Samples samples);
+
+  Samples samples_{};
+  Samples tick_samples_{};
   std::size_t sample_count_ = 0;
+  std::size_t unreachable_end_count_ = 0;  // A value of sample_count_.
   Duration max_tick_delay_{};
+  Duration tick_delay_{};
   NodeDelay delay_;
 };
 

@@ -282,7 +282,7 @@ void Leader::tick(bool is_heartbeat_due) {
   if (stall_detector_.check_stall()) {
     transfer_.resign_leadership();
   } else {
-    transfer_.transfer_if_slow();
+    transfer_.transfer_if_slow(stall_detector_.has_overdue_write());
   }
   if (replicators_.has_quorum([&](const Replicator& replicator) {
         return replicator.get_progress().is_responsive(context);

@@ -70,6 +70,7 @@ class Leader {
   // See LeadershipTransfer.
   void transfer_leadership(ReplicaId successor) { transfer_.start_transfer(successor); }
   void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
+  void record_writer(ConnectionId connection_id) { transfer_.record_writer(connection_id); }
 
   void record_waiting_write(Duration wait_time) { stall_detector_.record_waiting_write(wait_time); }
 

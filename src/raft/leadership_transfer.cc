@@ -1,7 +1,5 @@
 #include "raft/leadership_transfer.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/coverage.h"
 
 namespace ramvol {
@@ -84,10 +82,10 @@ void LeadershipTransfer::resign_leadership() {
   }
 }
 
-void LeadershipTransfer::transfer_if_slow() {
+void LeadershipTransfer::transfer_if_slow(bool has_overdue_write) {
   RaftContext& context = state_.context;
   const Duration delay = context.delay_meter.get_delay().median;
-  if (delay < kMinSlowNodeDelay || is_running()) {
+  if (delay < kMinSlowNodeDelay) {
     return;
   }
   const Duration now = context.get_running_time();
@@ -95,31 +93,47 @@ void LeadershipTransfer::transfer_if_slow() {
     state_.min_resignation_time = now + RaftState::kMinResignationInterval;
     return;
   }
-  absl::InlinedVector<ReplicaId, 4> candidate_ids;
-  int faster_margin = 0;
+  // The writes of this machine would still cross its link, and then come back to this replica.
+  if (context.delay_meter.get_tick_delay() < kMinSlowNodeDelay &&
+      context.flow.get_state(writer_connection_id_).is_local) {
+    return;
+  }
+  const Progress* best = nullptr;
+  // Otherwise one voter would get all leaderships of this node.
+  const auto get_rank = [seed = context.runtime.generate_random()](const Progress& progress) {
+    return std::pair(progress.match_index, seed ^ get_value(progress.member.replica_id));
+  };
+  int faster_count = 0;
+  int slow_count = 0;
   for (const Replicator& replicator : replicators_) {
     const Progress& progress = replicator.get_progress();
     if (!progress.member.is_voter() || !progress.is_current(state_)) {
       continue;
     }
     const bool is_faster = is_much_slower(delay, progress.node_delay);
-    faster_margin += is_faster ? 1 : -1;
+    ++(is_faster ? faster_count : slow_count);
     if (is_faster && (progress.member.flags & Member::kTarget) != 0 &&
-        !progress.is_far_behind(state_)) {
-      candidate_ids.push_back(progress.member.replica_id);
+        !progress.is_far_behind(state_) &&
+        (best == nullptr || get_rank(progress) > get_rank(*best))) {
+      best = &progress;
     }
   }
   // One idle voter of the root group is no evidence that its leader is slower than the fleet.
-  if (candidate_ids.empty() || faster_margin < 0) {
+  if (faster_count < std::max(slow_count, 1)) {
     return;
   }
-  // The fastest voter would get all leaderships of this node.
-  start_transfer(candidate_ids[context.runtime.generate_random() % candidate_ids.size()]);
+  if (has_overdue_write && slow_count == 0) {
+    return resign_leadership();
+  }
+  if (best == nullptr || is_running()) {
+    return;
+  }
+  start_transfer(best->member.replica_id);
   if (is_running()) {
     mark_rare_branch("raft.slow_leader_transfers");
     is_resignation_ = true;
     // The request can be late, and an entry that overtakes it would make the campaign fail.
-    deadline_ = now + context.tuning.election_timeout;
+    deadline_ = now + 2 * context.tuning.election_timeout;
   }
 }
 

@@ -28,9 +28,12 @@ class LeadershipTransfer {
 
   // Starts a transfer if this node is_much_slower() than at least half of the current voters. After
   // the previous leader has resigned, it does so only once this node has not been slow for
-  // kMinResignationInterval, since the load may move with the leadership.
-  void transfer_if_slow();
+  // kMinResignationInterval, since the load may move with the leadership. With
+  // `has_overdue_write` and no slow follower, it resigns instead of delivering its log first.
+  void transfer_if_slow(bool has_overdue_write);
 
+  // An attach or a write has arrived on that connection.
+  void record_writer(ConnectionId connection_id) { writer_connection_id_ = connection_id; }
   void record_restart();
   void check_timeout();
   void send_messages();
@@ -39,6 +42,7 @@ class LeadershipTransfer {
   RaftState& state_;
   const ReplicatorSet& replicators_;
   ReplicaId successor_id_{};
+  ConnectionId writer_connection_id_{};
   bool has_sent_timeout_now_ = false;
   bool is_resignation_ = false;
   // In running time.

@@ -285,8 +285,15 @@ void RaftNode::handle_message(Incarnation node, const RaftMessage& message, Byte
     mark_rare_branch("raft.refuse_vote_while_leader_known");
     return;
   }
+  // The leader knew too little of its followers' logs. It would win again after a timeout.
+  const bool takes_over_transfer =
+      message.type == RaftMessageType::kVoteRequest && message.has_flag(RaftMessage::kIsTransfer) &&
+      message.term > state_.get_term() && follower_ && !is_log_current(message) && can_campaign();
   observe_peer(message.term, message.group_time);
-  if (message.term == state_.get_term()) {
+  if (takes_over_transfer) {
+    mark_rare_branch("raft.take_over_transfer");
+    campaign_by_transfer(/*is_resignation=*/true);
+  } else if (message.term == state_.get_term()) {
     handle_current_message(sender, message, trailer, payload);
   } else if (message.type == RaftMessageType::kAppend) {
     // Only the term matters: it deposes the sender. An append response would be read as current if
@@ -333,15 +340,18 @@ void RaftNode::handle_current_message(const Member& sender, const RaftMessage& m
   } else if (type == RaftMessageType::kRenewalResponse && leader_) {
     leader_->handle_renewal_response(message);
   } else if (type == RaftMessageType::kTimeoutNow && follower_ && can_campaign()) {
-    spdlog::info("volume_id={} replica_id={} campaigns by transfer in raft_term={}",
-                 state_.store.identity->volume_id, state_.get_own_id(),
-                 get_next(state_.get_term()));
-    if (message.has_flag(RaftMessage::kIsResignation)) {
-      state_.min_resignation_time =
-          state_.context.get_running_time() + RaftState::kMinResignationInterval;
-    }
-    start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
+    campaign_by_transfer(message.has_flag(RaftMessage::kIsResignation));
   }
+}
+
+void RaftNode::campaign_by_transfer(bool is_resignation) {
+  spdlog::info("volume_id={} replica_id={} campaigns by transfer in raft_term={}",
+               state_.store.identity->volume_id, state_.get_own_id(), get_next(state_.get_term()));
+  if (is_resignation) {
+    state_.min_resignation_time =
+        state_.context.get_running_time() + RaftState::kMinResignationInterval;
+  }
+  start_campaign(Candidacy::kVote, RaftMessage::kIsTransfer);
 }
 
 void RaftNode::handle_link_event(Incarnation node, LinkEvent event) {

@@ -76,6 +76,7 @@ class RaftNode {
   void follow_leader(const Member& leader, const RaftMessage& message);
 
   void start_campaign(Candidacy candidacy, std::uint16_t flags = 0);
+  void campaign_by_transfer(bool is_resignation);
   void request_vote(const Member& voter);
   void count_vote(ReplicaId voter_id);
   void handle_pre_vote_request(const Member& sender, const RaftMessage& message);

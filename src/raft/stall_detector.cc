@@ -32,6 +32,8 @@ Duration StallDetector::get_wait_time() const {
                                : Duration::zero());
 }
 
+bool StallDetector::has_overdue_write() const { return get_wait_time() >= kMaxWaitTime; }
+
 bool StallDetector::check_stall() {
   const Duration now = state_.context.get_running_time();
   if (client_wait_ &&
@@ -47,7 +49,7 @@ bool StallDetector::check_stall() {
   const bool has_fault =
       check_link(now) ||
       std::ranges::any_of(replicators_, &Progress::has_seen_crash_loop, &Replicator::get_progress);
-  return has_fault && wait_time >= kMaxWaitTime;
+  return has_fault && has_overdue_write();
 }
 
 // Returns whether the link is faulty. Input counts only if it may be what fills the link.

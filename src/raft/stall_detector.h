@@ -24,6 +24,8 @@ class StallDetector {
   [[nodiscard]] bool is_active() const { return client_wait_ || measurement_; }
   // Returns whether another voter should lead.
   bool check_stall();
+  // Returns whether a write has waited for that long, whatever the cause.
+  [[nodiscard]] bool has_overdue_write() const;
 
  private:
   // Times are in running time.

@@ -344,6 +344,9 @@ bool Proposer::append_proposal(Proposal proposal) {
     is_waiting_for_admission_ = true;
     return false;
   }
+  if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kWrite) {
+    leader.record_writer(proposal.requester.connection_id);
+  }
   const auto writer_replica_id =
       header.kind == EntryKind::kGrant ? static_cast<ReplicaId>(header.argument) : kNoReplica;
   if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {

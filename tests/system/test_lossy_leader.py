@@ -6,7 +6,6 @@ import time
 import pytest
 
 from harness.clients import attach_client
-from harness.known_issues import mark_known_issue
 from harness.waiting import FAILOVER_SECONDS
 
 
@@ -39,7 +38,5 @@ def test_leader_that_receives_no_large_packets_is_replaced(start_cluster):
 
 @pytest.mark.long_fault
 @pytest.mark.parametrize("is_inbound_only", [False, True])
-@mark_known_issue("in about one run of ten, the failover from a lossy leader is too late",
-                  failure="write_within_failover(writer)")
 def test_leader_on_lossy_link_is_replaced(start_cluster, is_inbound_only):
     write_beside_packet_loss(start_cluster, is_inbound_only, percent=30)

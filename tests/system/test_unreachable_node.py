@@ -24,6 +24,12 @@ def test_leader_behind_a_firewall_hands_its_volume_over(start_cluster, action):
     assert cluster.read_volume("disk", 3) == b"new"
     assert "check the firewall" in (cluster.directory / f"{name}.log").read_text()
 
+    root_leader = next(node["name"] for node in cluster.list_nodes() if node["root_leader"])
+    log_path = cluster.directory / f"{root_leader}.log"
+    wait_until(lambda: f"node={name} is slow" in log_path.read_text(), "the root avoided the node")
+    cluster.create_volume("next", "--near", name, kind="block")
+    assert cluster.get_leader("next") != name
+
 
 def test_anchor_with_a_loopback_address_does_not_join_other_machines(start_cluster):
     cluster = start_cluster(3, "256MiB", uses_namespaces=True)

@@ -149,12 +149,13 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
             other_latencies.at(other_latencies.size() * 99 / 100)};
   }
 
-  // Each volume that the capped machine leads may be handed over once.
+  // Each volume that the capped machine leads may be handed over once, which takes up to two terms.
   [[nodiscard]] std::uint64_t count_elections() {
     std::uint64_t election_count = 0;
     for (const Job& job : jobs) {
-      election_count += get_value(cluster.get_raft_term(job.volume_id)) - 1 -
-                        (job.has_capped_leader && handovers.get_count(job.volume_id) > 0 ? 1 : 0);
+      election_count +=
+          get_value(cluster.get_raft_term(job.volume_id)) - 1 -
+          (job.has_capped_leader ? std::min(handovers.get_count(job.volume_id), 2UL) : 0);
     }
     return election_count;
   }

@@ -145,7 +145,6 @@ TEST_P(RootOnVerySlowLink, FailsNoJobOfAnotherMachine) {
   std::erase_if(error_counts, [](const auto& entry) { return entry.first.starts_with("write"); });
   EXPECT_TRUE(open_count == 0 && error_counts.empty())
       << fmt::format("late or failed jobs: open_count={} errors={}", open_count, error_counts);
-  EXPECT_EQ(handovers.get_count(get_root_volume_id(1)), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, RootOnVerySlowLink,

@@ -1,5 +1,6 @@
 // A leader whose saturated link drops all answers of its followers for seconds.
 #include "sim/check/payload_pool.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/flow_messages.h"
 
@@ -27,6 +28,7 @@ class SaturatedLeader : public testing::Test, protected GroupScenario {
              message->receiver_id == ReplicaId{1} &&
              message->type == RaftMessageType::kAppendResponse;
     });
+    report_followers_as_slow(network);
     write_repeatedly(other_writer);
     cluster.advance_time(1s);
     fill_downlink();

@@ -1,6 +1,7 @@
 // One node is much slower than the others, or all are slow: who leads, and who gets new replicas.
 #include "sim/cluster/handovers.h"
 #include "sim/runtime/rare_branches.h"
+#include "sim/scenarios/group_scenario.h"
 #include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
@@ -102,6 +103,59 @@ TEST_F(SlowNode, GetsNoNewReplicaUntilItHasRecovered) {
   node.cpu_costs = {};
   cluster.advance_time(15s);
   EXPECT_TRUE(node.get_status(create_volume("after").value().volume_id));
+}
+
+// The request to campaign is so late that the other follower has a longer log by then.
+TEST_F(GroupTest, TakesOverATransferThatItsSuccessorCannotWin) {
+  filter_frames(FrameAction::kHold,
+                [&](const Host& source, const Host& destination, const Frame& frame) {
+                  return &source == &node_a && &destination == &node_b &&
+                         is_raft_message(frame, RaftMessageType::kTimeoutNow);
+                });
+  transfer_leadership(ReplicaId{2});
+  cluster.advance_time(400ms);
+  filter_frames(FrameAction::kDrop, [&](const Host& source, const Host& destination, const Frame&) {
+    return &source == &node_a && &destination == &node_b;
+  });
+  ASSERT_OK(writer.write_bytes(0, "data"));
+
+  network.release_held_frames();
+  cluster.advance_time(100ms);
+
+  EXPECT_EQ(cluster.find_leader(volume_id), &node_c);
+  clear_frame_filter();
+  EXPECT_EQ(read_text(4), "data");
+}
+
+// The parameter is whether the writer is on the leader's machine.
+class DelayedLink : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsWriterLocal, DelayedLink, testing::Bool());
+
+// Another process keeps 100 ms of packets in the buffer of the leader's link.
+TEST_P(DelayedLink, CausesAHandoverUnlessTheWriterIsBehindIt) {
+  std::array<MachineLink, 4> links;
+  SimulatedCluster cluster({});
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.get_node(index).machine_link = &links[index];
+  }
+  const VolumeId volume_id = cluster.create_volume().value();
+  SimulatedClient& client = cluster.add_client({});
+  client.machine_link = &links[GetParam() ? 0 : 3];
+  const Attachment writer = client.start_attach(volume_id, true).wait_for_result().value();
+  ASSERT_OK(writer.write_bytes(0, "data"));
+  LinkQueue& uplink = links[0].uplink;
+  uplink.buffer_time = 1s;
+
+  for (int step_count = 0; step_count < 1000; ++step_count) {
+    const Duration free_time = std::max<Duration>(100ms - uplink.get_delay(cluster.get_time()), 0s);
+    uplink.add_packet(cluster.get_time(),
+                      static_cast<std::size_t>(to_seconds(free_time) * uplink.bytes_per_second));
+    cluster.advance_time(10ms);
+  }
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{GetParam() ? 1U : 2U});
+  EXPECT_OK(writer.write_bytes(0, "next"));
 }
 
 class SlowNodeOfThree : public SlowNode {

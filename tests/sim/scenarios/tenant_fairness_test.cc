@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "sim/check/payload_pool.h"
+#include "sim/cluster/handovers.h"
 #include "sim/scenarios/tenant_scenario.h"
 
 namespace ramvol::sim {
@@ -136,6 +137,7 @@ class LinkFairness : public testing::TestWithParam<LinkQueue MachineLink::*> {
       start_writer("flood", flood_bytes);
     }
     start_writer("other", other_bytes);
+    report_followers_as_slow(scenario.network);
     (links.front().*GetParam()).bytes_per_second = 200e6 / 8;
     scenario.cluster.advance_time(6s);
 
