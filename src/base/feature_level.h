@@ -52,6 +52,8 @@ inline constexpr std::uint32_t kInheritedPublisherFeatureLevel = 4;
 inline constexpr std::uint32_t kProvenNodeCountFeatureLevel = 4;
 // The root holds the publication of a cache until its job's output is published.
 inline constexpr std::uint32_t kPublicationConditionFeatureLevel = 4;
+// The gateways of a saturated root leader send the queue notices for it.
+inline constexpr std::uint32_t kSaturationFeatureLevel = 4;
 inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

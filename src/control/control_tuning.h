@@ -114,9 +114,11 @@ struct ControlTuning {
 
   // Gateways (docs/design/gateway.md)
 
-  // The volume requests of one tenant that a gateway may always have open at the leader. So a job
+  // The starts, and the ends, of one tenant that a gateway may have open at the leader. So a job
   // needs no round trip for credit, and a burst on 1,000 nodes puts 4,000 into the leader's queue.
   static constexpr std::size_t kMinGatewayCredit = 4;
+  // The leader may lower that of the starts to this, since attempts expire in a long queue.
+  static constexpr std::size_t kMinGrantedCredit = 2;
   static constexpr std::size_t kGatewayLookupCredit = 32;
   // If more tenants have requests of one class at a gateway, this many of them have one open each.
   static constexpr std::size_t kMaxGatewayTenantCount = 16;
@@ -128,6 +130,8 @@ struct ControlTuning {
   // session, or after the second without an answer, which exceeds kNoticeInterval.
   static constexpr Duration kGatewayInvitationWait = 50ms;
   static constexpr Duration kGatewaySilenceTimeout = 700ms;
+  // Replaces the latter while the leader is saturated, and so may only answer heartbeats.
+  static constexpr Duration kSaturatedSilenceTimeout = 2s;
   // For which that search then has the short backoff of a client.
   static constexpr Duration kExpeditedSearchDuration = 1s;
   // A client tries other nodes once an available gateway has waited for this long without a search.
@@ -150,6 +154,9 @@ struct ControlTuning {
   static constexpr Duration kRelayAcknowledgementDelay = 100ms;
   static constexpr Duration kRelayDeadlineResolution = 50ms;
   static constexpr Duration kRelayTimeout = 250ms;
+  // Replaces it at the nodes of a saturated leader, and at a leader that has unread input. Without
+  // its relays, that leader would have less time still. It is half of suspect_timeout.
+  static constexpr Duration kSaturatedRelayTimeout = 1500ms;
   // A node's backoff grows by this with each failed relay, until one works for kStableRelayTime.
   static constexpr Duration kRelayBackoff = 1s;
   static constexpr Duration kMaxRelayBackoff = 16s;

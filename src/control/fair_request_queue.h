@@ -1,7 +1,8 @@
 // The order in which requests to the root leader start, at a gateway and at the leader. Tenants
 // take turns. Within a tenant, the caller with the fewest requests in progress goes first, and of
 // equal ones the caller with the oldest call. So a job passes another client's burst, and a retry
-// keeps the position of its call. Not thread-safe.
+// keeps the position of its call. The first few requests that an idle caller has made together form
+// a group, which starts in one turn. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -12,6 +13,7 @@
 
 #include "control/control_tuning.h"
 #include "control/encoding.h"
+#include "control/request_class.h"
 
 namespace ramvol {
 
@@ -31,12 +33,14 @@ inline Duration get_call_age(const control::Request& request) {
 // precedes every start, because it frees space, or must publish a volume before its ttl ends. So
 // does the retry of a creation, which fails once too many later volumes are deleted.
 inline Time get_queue_position(const control::Request& request, Time now) {
-  const bool ends_job =
-      request.has_delete_volume_id() || request.has_publish_cache() || request.has_publish_output();
+  const bool ends_job = get_request_class(request) == RequestClass::kJobEnd;
   const bool is_retry =
       request.create_volume().has_min_created_id() || request.clone_volume().has_min_created_id();
   return now - get_call_age(request) - (ends_job || is_retry ? 2h : 0h);
 }
+
+// In the order of their priority.
+enum class TurnKind : std::uint8_t { kRestOfGroup, kIdleCaller, kActiveCaller };
 
 // The queue keeps a TenantState for its owner while that tenant has a request.
 template <typename Entry, typename TenantState>
@@ -62,19 +66,23 @@ class FairRequestQueue {
            tenants_.at(tenant_id).waiting_count >= ControlTuning::kMaxWaitingRequestsPerTenant;
   }
 
-  // Returns the next request of the next tenant for which may_start(tenant, caller_key,
-  // is_caller_idle) is true. That request is in progress until finish_request().
+  // Returns the next request of the next tenant for which may_start(tenant, caller_key, turn_kind)
+  // is true. That request is in progress until finish_request().
   template <typename Predicate>
   std::optional<Entry> take_request(const Predicate& may_start) {
     auto position = waiting_tenant_ids_.upper_bound(last_served_id_);
     for (std::size_t count = 0; count < waiting_tenant_ids_.size(); ++count, ++position) {
       position = position != waiting_tenant_ids_.end() ? position : waiting_tenant_ids_.begin();
       TenantEntry& tenant = tenants_.at(*position);
-      const auto [caller_active_count, position_time, caller_key] = *tenant.turns.begin();
-      if (may_start(static_cast<Tenant&>(tenant), caller_key, caller_active_count == 0)) {
+      const auto [turn_kind, caller_active_count, position_time, caller_key] =
+          *tenant.turns.begin();
+      if (may_start(static_cast<Tenant&>(tenant), caller_key, turn_kind)) {
         last_served_id_ = *position;
         std::optional<Entry> entry;
         update_caller(last_served_id_, caller_key, [&](Caller& caller) {
+          if (caller.active_count == 0) {
+            caller.group_end_time = caller.waiting_entries.begin()->first + kMaxGroupSpread;
+          }
           entry =
               std::move(caller.waiting_entries.extract(caller.waiting_entries.begin()).mapped());
           ++caller.active_count;
@@ -86,7 +94,10 @@ class FairRequestQueue {
   }
 
   void finish_request(TenantId tenant_id, const CallerKey& caller_key) {
-    update_caller(tenant_id, caller_key, [](Caller& caller) { --caller.active_count; });
+    update_caller(tenant_id, caller_key, [](Caller& caller) {
+      --caller.active_count;
+      caller.group_end_time = Time::min();
+    });
   }
 
   // Removes the waiting requests that have arrived on `connection_id` and satisfy `predicate`.
@@ -108,9 +119,12 @@ class FairRequestQueue {
   }
 
   // Adds the connections with waiting requests to `connection_ids`.
-  void list_waiting_connections(std::set<ConnectionId>& connection_ids) const {
+  void list_waiting_connections(std::set<ConnectionId>& connection_ids,
+                                bool omits_gateways = false) const {
     for (const auto& [caller_key, tenant_id] : waiting_callers_) {
-      connection_ids.insert(caller_key.first);
+      if (!omits_gateways || caller_key.second == 0) {
+        connection_ids.insert(caller_key.first);
+      }
     }
   }
 
@@ -126,12 +140,25 @@ class FairRequestQueue {
   [[nodiscard]] bool has_waiting_requests() const { return !waiting_callers_.empty(); }
 
  private:
+  static constexpr std::size_t kMaxGroupSize = 4;
+  static constexpr Duration kMaxGroupSpread = 5ms;  // Of the positions.
+
   struct Caller {
+    [[nodiscard]] TurnKind get_turn_kind() const {
+      if (active_count == 0) {
+        return TurnKind::kIdleCaller;
+      }
+      return active_count < kMaxGroupSize && waiting_entries.begin()->first <= group_end_time
+                 ? TurnKind::kRestOfGroup
+                 : TurnKind::kActiveCaller;
+    }
+
     std::multimap<Time, Entry> waiting_entries;  // By get_queue_position().
     std::size_t active_count = 0;
+    Time group_end_time = Time::min();  // The last position of its group, until a request ends.
   };
 
-  using Turn = std::tuple<std::size_t, Time, CallerKey>;
+  using Turn = std::tuple<TurnKind, std::size_t, Time, CallerKey>;
 
   struct TenantEntry : Tenant {
     std::map<CallerKey, Caller> callers;
@@ -144,7 +171,8 @@ class FairRequestQueue {
     TenantEntry& tenant = tenants_[tenant_id];
     Caller& caller = tenant.callers[caller_key];
     const auto get_turn = [&] {
-      return Turn{caller.active_count, caller.waiting_entries.begin()->first, caller_key};
+      return Turn{caller.get_turn_kind(), caller.active_count,
+                  caller.waiting_entries.begin()->first, caller_key};
     };
     if (!caller.waiting_entries.empty()) {
       tenant.turns.erase(get_turn());

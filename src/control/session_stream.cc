@@ -34,8 +34,7 @@ void SessionStream::send_encoded_envelope(std::string bytes) {
     return send_frame(session_id_, control::STREAM_DIRECT, sent_sequence_, bytes);
   }
   send_frame(relay_id_, control::STREAM_RELAYED, sent_sequence_, bytes);
-  unacknowledged_envelopes_.push_back(
-      {sent_sequence_, runtime_.get_time() + ControlTuning::kRelayTimeout, std::move(bytes)});
+  unacknowledged_envelopes_.push_back({sent_sequence_, runtime_.get_time(), std::move(bytes)});
 }
 
 void SessionStream::send_relay_probe(ConnectionId relay_id) {
@@ -80,15 +79,21 @@ std::optional<control::Envelope> SessionStream::take_buffered_envelope() {
   return std::move(entry.mapped());
 }
 
+Time SessionStream::get_relay_deadline() const {
+  if (unacknowledged_envelopes_.empty()) {
+    return kNever;
+  }
+  return unacknowledged_envelopes_.front().send_time + (is_leader_saturated_
+                                                            ? ControlTuning::kSaturatedRelayTimeout
+                                                            : ControlTuning::kRelayTimeout);
+}
+
 Time SessionStream::get_deadline() const {
-  return unacknowledged_envelopes_.empty()
-             ? acknowledgement_time_
-             : std::min(acknowledgement_time_, unacknowledged_envelopes_.front().timeout_time);
+  return std::min(acknowledgement_time_, get_relay_deadline());
 }
 
 bool SessionStream::handle_deadline(Time now) {
-  const bool is_relay_late =
-      !unacknowledged_envelopes_.empty() && unacknowledged_envelopes_.front().timeout_time <= now;
+  const bool is_relay_late = get_relay_deadline() <= now;
   if (is_relay_late) {
     abandon_relay();
   }

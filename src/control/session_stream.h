@@ -48,6 +48,8 @@ class SessionStream {
   // Returns the next envelope in order, if it is in that buffer.
   [[nodiscard]] std::optional<control::Envelope> take_buffered_envelope();
 
+  // Selects kSaturatedRelayTimeout, also for the envelopes that are already sent.
+  void set_leader_saturated(bool is_saturated) { is_leader_saturated_ = is_saturated; }
   // Returns when handle_deadline() has work to do, or kNever.
   [[nodiscard]] Time get_deadline() const;
   // Sends a due acknowledgement. Returns false if it has had to abandon the relay.
@@ -56,10 +58,11 @@ class SessionStream {
  private:
   struct RelayedEnvelope {
     std::uint64_t sequence;
-    Time timeout_time;
+    Time send_time;
     std::string bytes;  // Without the fields of the stream.
   };
 
+  [[nodiscard]] Time get_relay_deadline() const;
   void send_frame(ConnectionId connection_id, control::StreamPath path, std::uint64_t sequence,
                   std::string_view bytes);
 
@@ -69,6 +72,7 @@ class SessionStream {
   ConnectionId relay_id_ = kNoConnection;
   std::uint64_t sent_sequence_ = 0;
   std::uint64_t received_sequence_ = 0;  // Of the last envelope that was delivered.
+  bool is_leader_saturated_ = false;
   Time acknowledgement_time_ = kNever;
   std::deque<RelayedEnvelope> unacknowledged_envelopes_;
   std::map<std::uint64_t, control::Envelope> buffered_envelopes_;  // By sequence.

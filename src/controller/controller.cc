@@ -128,6 +128,13 @@ Time Controller::poll() {
       has_handshakes || context_.open_requests.size() >= ControlTuning::kMinVolumeRequestWindow,
       context_.runtime.get_time());
   handshake_overload_.record_backlog(has_handshakes, context_.runtime.get_time());
+  if (state_.get_node_counts().total_count >= context_.tuning.min_relayed_node_count) {
+    context_.saturation.record_load(
+        {.is_overloaded = context_.overload.is_overloaded(context_.runtime.get_time()),
+         .has_unread_input = context_.runtime.has_unread_control_input(),
+         .open_request_count = context_.open_requests.size()},
+        context_.runtime.get_time());
+  }
   transfer_volume_leaderships();
   adapt_to_load();
   if (context_.serves_names()) {
@@ -291,6 +298,7 @@ std::string Controller::describe_name_refusal() const {
 void Controller::dispatch_request(RequestQueue::Entry entry) {
   switch (get_request_class(entry.request)) {
     case RequestClass::kVolume:
+    case RequestClass::kJobEnd:
       return queue_request(volume_requests_, std::move(entry));
     case RequestClass::kListing:
       return queue_request(listing_requests_, std::move(entry));
@@ -314,6 +322,15 @@ void Controller::refuse_attempt(const RequestOrigin& origin) {
   mark_rare_branch("root.refuse_attempt");
   control::Response response;
   *response.mutable_redirect() = parts_->membership.get_view();
+  context_.send_answer(origin, std::move(response));
+}
+
+// Unlike a refusal, this lets the client send its next attempt without a probe.
+void Controller::defer_attempt(const RequestOrigin& origin) {
+  mark_rare_branch("root.defer_attempt");
+  control::Response response;
+  response.mutable_deferred();
+  *response.mutable_leader_clock() = context_.get_leader_status().clock();
   context_.send_answer(origin, std::move(response));
 }
 
@@ -352,6 +369,8 @@ bool Controller::may_start_attempt(const RequestQueue::Entry& entry) {
 void Controller::start_attempt(const RequestQueue::Entry& entry) {
   if (may_start_attempt(entry)) {
     start_request(entry.origin, entry.request);
+  } else if (context_.runtime.get_time() >= entry.admission.deadline && context_.is_saturated()) {
+    defer_attempt(entry.origin);
   } else {
     refuse_attempt(entry.origin);
   }

@@ -85,6 +85,7 @@ class Controller {
   void find_volume(const RequestOrigin& origin, const QualifiedName& name, Duration timeout);
   void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
+  void defer_attempt(const RequestOrigin& origin);
   void start_queued_requests(RequestQueue& queue);
   [[nodiscard]] bool may_start_attempt(const RequestQueue::Entry& entry);
   void start_attempt(const RequestQueue::Entry& entry);

@@ -46,7 +46,14 @@ bool ControllerContext::holds_lease() const {
 }
 
 bool ControllerContext::is_busy() const {
-  return state.get_feature_level() >= kGatewayFeatureLevel && load.is_busy(runtime.get_time());
+  return is_saturated() ||
+         (state.get_feature_level() >= kGatewayFeatureLevel && load.is_busy(runtime.get_time()));
+}
+
+bool ControllerContext::is_saturated() const {
+  const Time now = runtime.get_time();
+  return state.get_feature_level() >= kSaturationFeatureLevel && saturation.is_saturated(now) &&
+         now - ControlTuning::kMaxAnswerInterval < answer_time;
 }
 
 // The group has committed its retirement, so it refuses every request, and a recovered root deletes
@@ -125,6 +132,7 @@ control::LeaderStatus ControllerContext::get_leader_status() const {
   *status.mutable_clock() = fence.read_clock();
   status.mutable_clock()->set_next_sequence(answered_sequence);
   status.set_is_busy(is_busy());
+  status.set_is_saturated(is_saturated());
   return status;
 }
 

@@ -13,6 +13,7 @@
 #include "controller/load_meter.h"
 #include "controller/overload_detector.h"
 #include "controller/request_map.h"
+#include "controller/saturation_detector.h"
 #include "controller/state/cluster_state.h"
 
 namespace ramvol {
@@ -42,6 +43,8 @@ struct ControllerContext {
 
   // See LoadMeter. Below kGatewayFeatureLevel no leader is busy.
   [[nodiscard]] bool is_busy() const;
+  // See LeaderStatus.is_saturated. A leader that has stopped answering is not.
+  [[nodiscard]] bool is_saturated() const;
   // Returns whether the deletion of the volume's replicas may wait for other messages.
   [[nodiscard]] bool may_defer_deletion(const Volume& volume) const;
 
@@ -67,6 +70,7 @@ struct ControllerContext {
   SpaceReclaimer reclaimer{runtime, state};
   RequestAuditor auditor{runtime, state};
   OverloadDetector overload;
+  SaturationDetector saturation;
   LoadMeter load{tuning.busy_answers_per_second};
   // Set by the Controller. See RequestQueue::finish_request().
   std::function<std::uint32_t(const RequestOrigin&)> finish_request;

@@ -52,8 +52,8 @@ std::optional<RequestQueue::Entry> RequestQueue::take_request() {
     return std::nullopt;
   }
   std::optional<Entry> entry = queue_.take_request(
-      [this](const Queue::Tenant& tenant, const CallerKey& caller_key, bool is_caller_idle) {
-        const bool is_direct_job = is_caller_idle && caller_key.second == 0;
+      [this](const Queue::Tenant& tenant, const CallerKey& caller_key, TurnKind turn_kind) {
+        const bool is_direct_job = turn_kind == TurnKind::kIdleCaller && caller_key.second == 0;
         return tenant.active_count < get_share(is_direct_job ? max_active_count_ : window_) &&
                has_rate_left(tenant.state);
       });
@@ -93,7 +93,7 @@ std::uint32_t RequestQueue::finish_request(const RequestOrigin& origin) {
   const std::size_t credit =
       2 * get_share(window_) / queue_.find_tenant(tenant_id)->state.request_counts.size();
   release_request(request);
-  return std::max(credit, ControlTuning::kMinGatewayCredit);
+  return std::max(credit, ControlTuning::kMinGrantedCredit);
 }
 
 void RequestQueue::decrement_request_count(TenantId tenant_id, ConnectionId connection_id) {
@@ -147,9 +147,17 @@ void RequestQueue::release_blocked_requests() {
 
 void RequestQueue::send_notices() {
   std::set<ConnectionId> connection_ids;
-  queue_.list_waiting_connections(connection_ids);
+  // The gateways first learn of the omission, from the last notices or with their heartbeats.
+  const Time now = context_.runtime.get_time();
+  omission_time_ = context_.is_saturated()
+                       ? std::min(omission_time_, now + context_.tuning.heartbeat_interval)
+                       : kNever;
+  const bool omits_gateways = now >= omission_time_;
+  queue_.list_waiting_connections(connection_ids, omits_gateways);
   for (const auto& [origin, request] : active_requests_) {
-    connection_ids.insert(origin.connection_id);
+    if (!omits_gateways || origin.caller_id == 0) {
+      connection_ids.insert(origin.connection_id);
+    }
   }
   for (const RequestOrigin& origin : blocked_requests_) {
     connection_ids.insert(origin.connection_id);

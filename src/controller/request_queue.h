@@ -87,6 +87,7 @@ class RequestQueue {
   std::optional<TenantId> last_tenant_id_;  // Of the latest request.
   Time last_request_time_ = Time::min();
   Time contention_end_time_ = Time::min();
+  Time omission_time_ = kNever;  // From then on, the gateways get no notices.
   TimerId notice_timer_;
   TimerId rate_timer_;
 };

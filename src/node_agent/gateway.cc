@@ -198,6 +198,7 @@ std::size_t Gateway::get_standing_credit(RequestClass request_class) const {
     case RequestClass::kListing:  // Their answers delay the leader's commands to this node.
       return ControlTuning::kMaxActiveListings;
     case RequestClass::kVolume:
+    case RequestClass::kJobEnd:
       break;
   }
   return std::max(ControlTuning::kMinGatewayCredit,
@@ -208,10 +209,13 @@ std::size_t Gateway::get_standing_credit(RequestClass request_class) const {
 void Gateway::send_requests(RequestClass request_class) {
   Queue& queue = get_queue(request_class);
   const auto has_credit = [&](const Queue::Tenant& tenant, const CallerKey& /*caller_key*/,
-                              bool /*is_caller_idle*/) {
+                              TurnKind turn_kind) {
     if (queue.get_tenant_count() > ControlTuning::kMaxGatewayTenantCount) {
       return tenant.active_count == 0 &&
              queue.get_active_count() < ControlTuning::kMaxGatewayTenantCount;
+    }
+    if (turn_kind == TurnKind::kRestOfGroup && request_class != RequestClass::kListing) {
+      return true;
     }
     return tenant.active_count <
            (tenant.state.credit != 0 ? tenant.state.credit : get_standing_credit(request_class));
@@ -225,12 +229,15 @@ void Gateway::send_requests(RequestClass request_class) {
     waiting->envelope.set_request_id(request_count_);
     session_.send_request(waiting->envelope);
   }
+  schedule_own_notices();
 }
 
 void Gateway::handle_leader_envelope(control::Envelope& envelope) {
   if (envelope.has_leader_status()) {
     leader_clock_ = envelope.leader_status().clock();
     leader_clock_time_ = silence_start_time_ = runtime_.get_time();
+    sends_own_notices_ = envelope.leader_status().is_saturated();
+    schedule_own_notices();
     for (const auto& [deadline, origin] : std::exchange(held_probes_, {})) {
       answer_with_leader_clock(origin);
     }
@@ -255,8 +262,11 @@ void Gateway::handle_answer(control::Envelope& envelope) {
   }
   const auto& [origin, tenant_id, request_class] = entry.mapped();
   Queue& queue = get_queue(request_class);
-  if (request_class == RequestClass::kVolume && envelope.leader_status().credit() != 0) {
-    queue.find_tenant(tenant_id)->state.credit = envelope.leader_status().credit();
+  if (const std::size_t credit = envelope.leader_status().credit();
+      credit != 0 && request_class != RequestClass::kListing) {
+    queue.find_tenant(tenant_id)->state.credit =
+        request_class == RequestClass::kJobEnd ? std::max(credit, ControlTuning::kMinGatewayCredit)
+                                               : credit;
   }
   queue.finish_request(tenant_id, get_caller_key(origin));
   send_response(runtime_, origin, std::move(*envelope.mutable_response()));
@@ -285,6 +295,18 @@ void Gateway::relay_queue_notice() {
   notice.mutable_queue_notice();
   for (const ConnectionId connection_id : connection_ids) {
     send_envelope(runtime_, connection_id, notice);
+  }
+}
+
+// check_silence() ends them, because it drops the leader's clock.
+void Gateway::schedule_own_notices() {
+  if (sends_own_notices_ && leader_clock_ && !forwarded_requests_.empty() &&
+      !timers_.is_pending(notice_timer_)) {
+    notice_timer_ = timers_.schedule(ControlTuning::kNoticeInterval, [this] {
+      mark_rare_branch("gateway.send_own_notice");
+      relay_queue_notice();
+      schedule_own_notices();
+    });
   }
 }
 
@@ -317,6 +339,7 @@ void Gateway::handle_session_change() {
   queues_ = {};
   leader_probe_id_ = 0;
   leader_clock_.reset();
+  sends_own_notices_ = false;
   timers_.reschedule(silence_timer_, 0s, [this] { check_silence(); });
 }
 
@@ -335,13 +358,15 @@ void Gateway::check_silence() {
   if (!is_awaiting_leader()) {
     return;
   }
-  const Duration timeout = session_.get_connection_id() != kNoConnection
-                               ? ControlTuning::kGatewaySilenceTimeout
-                               : ControlTuning::kGatewayInvitationWait;
+  const Duration timeout = session_.get_connection_id() == kNoConnection
+                               ? ControlTuning::kGatewayInvitationWait
+                           : sends_own_notices_ ? ControlTuning::kSaturatedSilenceTimeout
+                                                : ControlTuning::kGatewaySilenceTimeout;
   const Time now = runtime_.get_time();
   if (now - silence_start_time_ >= timeout) {
     silence_start_time_ = now;
     leader_clock_.reset();
+    sends_own_notices_ = false;
     session_.expedite_search();
   }
   timers_.reschedule(silence_timer_, silence_start_time_ + timeout - now,

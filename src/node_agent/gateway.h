@@ -67,6 +67,7 @@ class Gateway {
   void handle_leader_envelope(control::Envelope& envelope);
   void handle_answer(control::Envelope& envelope);
   void relay_queue_notice();
+  void schedule_own_notices();
   void handle_session_change();
   // Answers the waiting requests that have arrived before `end_time`.
   void return_waiting_requests(Time end_time, const control::Response& response);
@@ -104,7 +105,9 @@ class Gateway {
   // The latest reading, until the leader is silent or refuses an attempt. It is never extrapolated,
   // so no error of this node's clock can move an attempt's deadline beyond that of its call.
   std::optional<control::LeaderClock> leader_clock_;
-  Time leader_clock_time_{};  // Of its arrival.
+  Time leader_clock_time_{};        // Of its arrival.
+  bool sends_own_notices_ = false;  // That status was of a saturated leader.
+  TimerId notice_timer_;
   Time silence_start_time_{};
   TimerId silence_timer_;
 };

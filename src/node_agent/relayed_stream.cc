@@ -64,6 +64,9 @@ void RelayedStream::receive_envelope(control::Envelope& envelope) {
   if (is_repeated && stream_->get_relay_id() != kNoConnection) {
     handle_relay_failure();
   }
+  if (envelope.has_leader_status()) {
+    stream_->set_leader_saturated(envelope.leader_status().is_saturated());
+  }
   if (is_next) {
     deliver_(envelope);
   }

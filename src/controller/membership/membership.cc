@@ -135,8 +135,9 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     context_.commands.send_deferred_commands(connection_id);
     control::Envelope envelope;
     *envelope.mutable_command() = std::move(answer);
-    if (context_.is_busy() &&
-        now - ControlTuning::kLeaderConfirmationTimeout < context_.answer_time) {
+    if (context_.is_saturated() ||
+        (context_.is_busy() &&
+         now - ControlTuning::kLeaderConfirmationTimeout < context_.answer_time)) {
       *envelope.mutable_leader_status() = context_.get_leader_status();
     }
     context_.streams.send_envelope(connection_id, envelope);
