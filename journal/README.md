@@ -313,6 +313,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A killed writer never exited (partly open)](bugs/killed-writer-never-exited.md)
 - [A server that the command had killed failed the job](bugs/slow-exit-of-killed-server.md)
 - [A sleeping or failed background process left a partial output (partly open)](bugs/background-process-left-partial-output.md)
+- [A handler for SIGTERM excused any later exit with 143](bugs/handler-excused-exit-143.md)
+- [A change through `timeout` did not count for its script](bugs/change-behind-process-group.md)
 - [A paused `run` published the output of a failed writer](bugs/paused-run-published-failed-writer.md)
 - [A node with 5% of a CPU kept its leaderships](bugs/starved-leader-kept-its-volumes.md)
 - [A step published the file of a hidden or sleeping writer (partly open)](bugs/step-published-partial-output.md)

@@ -49,7 +49,7 @@ So such a change counts for a detached process only if it has reaped a child, wh
 | Ignore every end by SIGTERM, or by exit code 143 | It publishes the partial archive |
 | A seccomp notification for `kill` | It [breaks setuid programs and nested jobs](seccomp-syncfs.md) |
 | A perf event on `signal_generate` | It needs root, and would be open during every job |
-| **Trace the orphans that have a handler, from the command's exit** | Chosen. It needs no privilege, and a job that waits for its processes pays nothing |
+| **Trace the orphans that have a handler, from the command's exit** | Chosen at first, and [later removed](../bugs/handler-excused-exit-143.md). It needs no privilege, and a job that waits for its processes pays nothing |
 
 It does not show the sender of a signal before that exit. The usual foreign one is the OOM killer's, which `/proc/vmstat` counts. No test covers that branch, because it needs an OOM kill on the machine.
 

@@ -2,8 +2,8 @@
 //
 // An orphan that ends because the command has signalled it has not failed. No unprivileged
 // interface shows the sender of a past signal, so every termination signal before the command's
-// exit counts as the command's. A process that may still be handling SIGTERM at that exit is traced
-// from then on, which shows whether it gets another signal.
+// exit counts as the command's. Nor does one show that a handler has run, so a process that ends of
+// such a signal later has failed, unless that signal was still pending or the end is prompt.
 #pragma once
 
 #include <cstdint>
@@ -46,20 +46,15 @@ class DescendantReaper {
   // The masks of the signals that a process has got, or may have got, before the command's exit.
   struct EarlySignals {
     std::uint64_t certain_mask = 0;
-    std::uint64_t handled_mask = 0;  // It is traced, and has not got these again.
-    std::uint64_t possible_mask = 0;
+    std::uint64_t possible_mask = 0;  // It, or an ancestor, has a handler for these.
     bool has_ended = false;
-    Duration cpu_wait_time{};      // Until that exit.
-    std::vector<pid_t> child_ids;  // At that exit.
+    Duration cpu_wait_time{};  // Until that exit.
   };
 
   // Returns whether this process was stopped since the last call.
   bool drain_signals();
   void record_command_exit(int wait_status);
   void record_early_signals();
-  // Returns false if a thread may not be traced.
-  bool trace_threads(const Descendant& process, pid_t process_id);
-  void resume_tracee(pid_t thread_id, int wait_status);
   void record_orphan_exit(DescendantRecord orphan, int wait_status, Duration cpu_wait_time);
 
   pid_t command_id_;
@@ -72,7 +67,6 @@ class DescendantReaper {
   bool has_terminated_ = false;
   std::optional<CommandExit> command_exit_;
   std::map<pid_t, EarlySignals> early_signals_;  // By process id.
-  std::map<pid_t, pid_t> traced_process_ids_;    // By thread id.
   std::vector<DescendantRecord> failures_;
 };
 

@@ -67,8 +67,11 @@ void JobCompletion::record_orphan_failures(const std::vector<DescendantRecord>& 
     if (orphan != orphans.end()) {
       output.failure_cause = fmt::format(
           "the command left work in the background, and a descendant then ended with exit_code={}: "
-          "{}",
-          orphan->exit_code, orphan->format_name());
+          "{}{}",
+          orphan->exit_code, orphan->format_name(),
+          orphan->exit_code == kSignalExitCodeBase + SIGTERM && !orphan->is_terminated
+              ? "; if the command stops that process, let it also wait for it"
+              : "");
     }
   }
 }

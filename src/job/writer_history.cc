@@ -61,10 +61,11 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
   record_process(status ? status->process_id : thread_id, now);
-  while (status && !recent_ids_.contains(status->parent_id)) {
-    const pid_t group_id = status->group_id;
+  // A runner of steps, such as sshd, starts each in a new session, and outlives it.
+  while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
+    const pid_t child_session_id = status->session_id;
     status = read_process_status(status->parent_id);
-    if (!status || status->group_id != group_id) {
+    if (!status || (tracks_steps_ && status->session_id != child_session_id)) {
       break;
     }
     recent_ids_.insert(status->process_id);

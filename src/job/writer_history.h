@@ -1,5 +1,6 @@
 // Which processes have changed one directory. A change also counts for the writer's session, and
-// for its ancestors in its process group, since a script can make each change in a new process.
+// for its ancestors, since a script can make each change in a new process. In a job with several
+// steps, only the ancestors in the writer's session count.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

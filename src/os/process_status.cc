@@ -59,10 +59,10 @@ std::optional<ProcessStatus> read_process_status(pid_t thread_id) {
                                     parse_number("Threads", 10) <= 1,
                        .parent_id = static_cast<pid_t>(parse_number("PPid", 10)),
                        .process_id = process_id,
-                       .group_id = parse_namespaced_id(find_status_values(text, "NSpgid")),
                        .session_id = parse_namespaced_id(find_status_values(text, "NSsid")),
                        .pending_signals = parse_number("SigPnd", 16) | parse_number("ShdPnd", 16),
-                       .caught_signals = parse_number("SigCgt", 16)};
+                       .caught_signals = parse_number("SigCgt", 16),
+                       .ignored_signals = parse_number("SigIgn", 16)};
 }
 
 }  // namespace ramvol

@@ -16,13 +16,13 @@ struct ProcessStatus {
   std::string name;
   bool is_zombie = false;  // All of its threads have exited.
   pid_t parent_id = 0;     // In the PID namespace of /proc.
-  // These three are in the PID namespace of the caller, or 0 if they are outside it.
+  // These two are in the PID namespace of the caller, or 0 if they are outside it.
   pid_t process_id = 0;
-  pid_t group_id = 0;
   pid_t session_id = 0;
   std::uint64_t pending_signals =
       0;  // A fatal signal stays pending during the exit that it causes.
   std::uint64_t caught_signals = 0;
+  std::uint64_t ignored_signals = 0;
 };
 
 // `thread_id` is in the PID namespace of /proc. Returns nothing if the thread is gone.

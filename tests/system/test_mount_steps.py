@@ -110,6 +110,7 @@ def test_publish_is_refused_while_a_script_keeps_appending(cluster, size):
 
 @pytest.mark.parametrize("size, first_write", [
     ("8MiB", "(echo first > $0/a)"),
+    ("8MiB", "timeout 60 sh -c 'echo first > $0/a' $0"),
     ("256MiB", "echo first > $0/a"),
 ])
 def test_publish_is_refused_while_a_writer_sleeps_between_two_files(cluster, size, first_write):

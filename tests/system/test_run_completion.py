@@ -198,7 +198,10 @@ def test_server_that_the_command_terminates_may_finish_its_log(cluster):
     (trap '{SLOW_WRITER}; exit 143' TERM; touch ready; while :; do sleep 0.1; done) > $0/file &
     until test -e ready; do sleep 0.02; done; kill $!
     """
-    for job in start_jobs(cluster, script):
+    for job in [
+        *start_jobs(cluster, script, kinds=("cache", "volume")),
+        *start_jobs(cluster, script + "wait $! || true", kinds=STRICT_KINDS),
+    ]:
         job.assert_complete()
 
 

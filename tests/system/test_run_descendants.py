@@ -34,6 +34,7 @@ HANDLER_ENDINGS = {
     "exit": "os._exit(143)",
     "raise": "signal.signal(15, signal.SIG_DFL); signal.raise_signal(15)",
 }
+UNTIL_COMMAND_EXIT = "while test -e /proc/$$; do sleep 0.02; done"
 # Like Gradle's daemon, it detaches, listens, and keeps a lock file open.
 SERVER_SCRIPT = """
 import os, signal, socket, sys, time
@@ -57,9 +58,9 @@ def format_python_command(script, *arguments):
     return " ".join((sys.executable, "-c", shlex.quote(script), *arguments))
 
 
-def start_handler(ending):
+def start_handler(ending, wrapper=""):
     command = format_python_command(HANDLER_SCRIPT, shlex.quote(HANDLER_ENDINGS[ending]))
-    return f"{command} > $0/file & {UNTIL_READY}"
+    return f"{wrapper} {command} > $0/file & {UNTIL_READY}"
 
 
 def find_supervisor(job):
@@ -144,6 +145,38 @@ def test_failed_descendant_prevents_seal_and_publication(cluster, script):
         job.assert_incomplete("a descendant then ended")
 
 
+@pytest.mark.parametrize("script", [
+    f"""(trap 'exit 1' TERM; echo first; touch ready; {UNTIL_COMMAND_EXIT}; sleep 0.3; exit 143
+    ) > $0/file &""",
+    f"(trap 'exit 1' TERM; touch ready; {UNTIL_COMMAND_EXIT}; sleep 1; exit 143) &",
+    """bash -c 'set -eo pipefail; trap : EXIT; touch ready
+    while test -e /proc/$1; do sleep 0.02; done
+    echo input | timeout --preserve-status 1 sleep 60; echo data > $0/file' $0 $$ &""",
+    f"""(trap 'exit 143' TERM
+    sh -c 'echo first; touch ready; sleep 1; kill $$' > $0/file & wait) & {UNTIL_READY}; kill $!""",
+], ids=["writer", "no-change", "pipeline", "child-of-a-stopped-process"])
+def test_handler_for_sigterm_does_not_excuse_a_later_failure(cluster, script):
+    script = f"{script}\n{UNTIL_READY}"
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete("exit_code=143")
+
+
+@mark_known_issue("a prompt exit with 143 is taken for the handler's", failure="(0, True) ==")
+def test_prompt_failure_of_a_process_with_a_handler_prevents_the_seal(cluster):
+    script = f"(trap : TERM; touch ready; {UNTIL_COMMAND_EXIT}; sleep 0.1; exit 143) &"
+    Job(cluster, "seal", f"{script} {UNTIL_READY}").assert_incomplete("exit_code=143")
+
+
+@pytest.mark.parametrize("wrapper", ["timeout 60", "setsid --wait"])
+def test_change_counts_for_an_ancestor_in_another_process_group(cluster, wrapper):
+    script = f"""(sh -c 'echo $$ > pid
+        {wrapper} sh -c "echo first > $0/file; sleep 0.5"; exit 1' $0 &)
+        until test -s pid; do sleep 0.02; done
+        while test -e /proc/$(cat pid); do sleep 0.02; done"""
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete("exit_code=1")
+
+
 @mark_known_issue(
     "the shell reaps its background process, and discards the exit code",
     failure="(0, True) == (1, False)",
@@ -168,11 +201,18 @@ def test_end_of_an_unrelated_or_signalled_descendant_is_no_failure(cluster, scri
 
 
 @pytest.mark.parametrize("ending", HANDLER_ENDINGS)
-def test_server_may_end_late_by_its_handler_for_the_signal_of_the_command(cluster, ending):
-    script = f"""{start_handler(ending)}; kill $!
-        while grep -q 'ShdPnd:.*4000$' /proc/$!/status; do :; done"""
+@pytest.mark.parametrize("wrapper", ["", "timeout 60"])
+def test_server_that_the_command_waits_for_may_end_late(cluster, ending, wrapper):
+    script = f"{start_handler(ending, wrapper)}; kill $!; wait $! || true"
     for job in start_jobs(cluster, script):
         job.assert_complete(b"data\n")
+
+
+@mark_known_issue("no interface shows that a handler has run", failure="let it also wait for it")
+def test_server_may_end_late_by_its_handler_for_the_signal_of_the_command(cluster):
+    script = f"""{start_handler("exit")}; kill $!
+        while grep -q 'ShdPnd:.*4000$' /proc/$!/status; do :; done"""
+    Job(cluster, "seal", script).assert_complete(b"data\n")
 
 
 @mark_known_issue("any late failure in the command's session counts", failure="exit_code=1")
@@ -207,12 +247,18 @@ signal.raise_signal(signal.SIGTERM)
     Job(cluster, "seal", f"{server} > $0/file & {UNTIL_READY}").assert_complete(b"data\n")
 
 
-def test_server_may_forward_the_signal_of_the_command_late(cluster):
-    script = f"""(trap 'sleep 0.3; kill $!; exit 143' TERM
-        sh -c 'echo data; touch ready; exec sleep 60' > $0/file & wait) &
-        {UNTIL_READY}; kill $!"""
-    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
-        job.assert_complete(b"data\n")
+@pytest.mark.timed
+@requires_native_speed
+@pytest.mark.parametrize("wrapper", ["", "timeout 60"])
+def test_server_that_has_changed_nothing_may_end_promptly_after_the_command(cluster, wrapper):
+    server = format_python_command(
+        HANDLER_SCRIPT.replace("sleep(1)", "sleep(0.15)").replace(
+            "    time.", "    signal.signal(15, signal.SIG_IGN); time."
+        ),
+        shlex.quote(HANDLER_ENDINGS["exit"]),
+    )
+    script = f"echo data > $0/file; {wrapper} {server} & {UNTIL_READY}; kill $!; sleep 0.05"
+    Job(cluster, "seal", script).assert_complete(b"data\n")
 
 
 @pytest.mark.parametrize("ending", HANDLER_ENDINGS)
@@ -221,17 +267,12 @@ def test_writer_that_another_process_terminates_prevents_seal_and_publication(cl
     jobs = start_jobs(cluster, start_handler(ending), kinds=kinds)
     for job in jobs:
         writer = wait_for_ready_process(job)
-        wait_until(lambda: is_traced(writer), "the job had seen its command's exit")
-        writer.suspend()  # A traced process must stay stopped, and be resumed.
+        wait_until(lambda: writer.ppid() == find_supervisor(job).pid, "the command had exited")
+        wait_until(lambda: find_supervisor(job).children() == [writer], "it had been reaped")
+        wait_until(lambda: find_supervisor(job).status() == "sleeping", "it had been recorded")
         writer.terminate()
-        writer.resume()
     for job in jobs:
         job.assert_incomplete("exit_code=143")
-
-
-def is_traced(process):
-    with open(f"/proc/{process.pid}/status") as file:
-        return "TracerPid:\t0\n" not in file.read()
 
 
 @pytest.mark.parametrize("paused_name", ["run", "supervisor"])
