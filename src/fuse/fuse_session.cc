@@ -229,11 +229,12 @@ bool FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
 }
 
 // After a failure the kernel reads the remaining pages itself.
-void FuseSession::store_pages(fuse_ino_t inode_id, Bytes contents) {
+void FuseSession::store_pages(fuse_ino_t inode_id, std::uint64_t offset, Bytes contents) {
   fuse_bufvec buffers{
       .count = 1,
       .buf = {{.size = contents.size(), .mem = const_cast<std::byte*>(contents.data())}}};
-  fuse_lowlevel_notify_store(session_, inode_id, /*offset=*/0, &buffers, FUSE_BUF_NO_SPLICE);
+  fuse_lowlevel_notify_store(session_, inode_id, static_cast<off_t>(offset), &buffers,
+                             FUSE_BUF_NO_SPLICE);
 }
 
 void FuseSession::retrieve_bytes(const Extent& range, RetrievalCallback callback) {

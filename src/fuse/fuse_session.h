@@ -91,8 +91,9 @@ class FuseSession {
   // replies to its earlier requests. Does not wait. Returns whether the kernel has the inode.
   bool invalidate_attributes(fuse_ino_t inode_id);
 
-  // Copies the whole contents of a file into the kernel's page cache. Waits for the pages' locks.
-  void store_pages(fuse_ino_t inode_id, Bytes contents);
+  // Copies a file from the page at `offset` to its end into the kernel's page cache. Waits for the
+  // pages' locks.
+  void store_pages(fuse_ino_t inode_id, std::uint64_t offset, Bytes contents);
 
   // Asks for bytes of the page cache. They end at the kernel's size, or before an absent page. Does
   // not wait. After a failure or an unmount, `callback` gets none.

@@ -62,23 +62,23 @@ bool WritableMount::is_incomplete(InodeId inode_id) const {
   return file_system->get_tree().get_incomplete_ids().contains(inode_id);
 }
 
-bool WritableMount::store_small_file(const FileStatus& status) {
+bool WritableMount::store_small_file(const FileStatus& status, std::uint64_t offset) {
   constexpr std::uint64_t kMaxStoredBytes = 128 * kKiB;
-  if (!S_ISREG(status.mode) || status.size == 0 || status.size > kMaxStoredBytes) {
+  if (!S_ISREG(status.mode) || status.size > kMaxStoredBytes) {
     return false;
   }
   bool is_stored = false;
   const auto store_contents = [&](const FileResult<Bytes>& data) {
     is_stored = data.has_value();
     if (data) {
-      session->store_pages(status.inode_id, *data);
+      session->store_pages(status.inode_id, offset, *data);
     }
   };
   if (file_system->is_file_cached(status.inode_id)) {
-    file_system->read_file({.has_confirmed = true}, status.inode_id, 0, status.size,
+    file_system->read_file({.has_confirmed = true}, status.inode_id, offset, status.size - offset,
                            store_contents);
   } else if (prefetcher->is_file_prefetched(status.inode_id)) {
-    prefetcher->read_file(status.inode_id, 0, status.size, store_contents);
+    prefetcher->read_file(status.inode_id, offset, status.size - offset, store_contents);
   }
   return is_stored;
 }

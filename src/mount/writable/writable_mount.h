@@ -14,9 +14,10 @@ namespace ramvol {
 class WritableMount : public MountBackend {
  public:
   [[nodiscard]] bool is_incomplete(InodeId inode_id) const;
-  // Copies a small file into the kernel's pages if that needs no I/O, and returns whether it did.
-  // The file must not be open yet, or the holder of a page's lock could be waiting for this thread.
-  bool store_small_file(const FileStatus& status);
+  // Copies a small file from `offset` on into the kernel's pages if that needs no I/O, and returns
+  // whether it did. The file must not be open yet, or the holder of a page's lock could be waiting
+  // for this thread.
+  bool store_small_file(const FileStatus& status, std::uint64_t offset);
 
   ActiveReads active_reads;
   std::optional<MemoryReserve> memory_reserve;  // Only under the memory limit of a cgroup.

@@ -1,5 +1,7 @@
 #include "mount/writer/writer_pages.h"
 
+#include <unistd.h>
+
 namespace ramvol {
 void protect_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
@@ -37,9 +39,16 @@ void record_thread_progress(WriterMount& mount, pid_t thread_id) {
   }
 }
 
+// Writes leave their whole pages in the kernel. If it has evicted one since, it reads that itself.
 void store_pages(WriterMount& mount, const FileStatus& status) {
   KernelInode& inode = mount.kernel_inodes.get_inode(status.inode_id);
-  if (inode.open_count == 0 && !inode.has_pages && mount.store_small_file(status)) {
+  if (inode.open_count > 0 || inode.has_pages || status.size == 0) {
+    return;
+  }
+  const std::uint64_t last_page_offset = (status.size - 1) / getpagesize() * getpagesize();
+  const std::uint64_t page_count = last_page_offset / kPageSize;
+  const bool has_earlier_pages = inode.filled_pages.count_present({0, page_count}) == page_count;
+  if (mount.store_small_file(status, has_earlier_pages ? last_page_offset : 0)) {
     inode.has_pages = true;
     inode.add_filled_pages(get_touched_pages(0, status.size));
   }
