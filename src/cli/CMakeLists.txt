@@ -13,8 +13,6 @@ ramvol_add_library(cli
   nlohmann_json::nlohmann_json)
 
 add_executable(ramvol main.cc)
-# For request_huge_code_pages().
-target_link_options(ramvol PRIVATE LINKER:-z,max-page-size=0x200000,-z,separate-code)
 target_link_libraries(ramvol ramvol_cli)
 # The dynamic linker searches the libraries in this order, and these three define most symbols. With
 # -z now, the forked helpers of a job bind none again. See journal/measurements/job-fixed-cost.md.

@@ -7,14 +7,12 @@
 #include "job/crash_handler.h"
 #include "job/dirty_page_limit.h"
 #include "job/nested_mount.h"
-#include "os/huge_code_pages.h"
 
 namespace ramvol {
 
 Result<std::unique_ptr<MountedVolumes>> MountedVolumes::create(const std::string& config_path,
                                                                SignalHandler signal_handler) {
   raise_thread_priority();
-  request_huge_code_pages();
   close_descriptors_on_crash();
   if (rlimit limit{};
       getrlimit(RLIMIT_NOFILE, &limit) == 0) {  // A job's command keeps the old one.
