@@ -88,6 +88,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The writer's four modes beside 0.3.0, 0.2.0 and bindfs](measurements/writer-modes-0.4.md)
 - [Whole jobs in each kind of directory](measurements/kinds-of-directory.md)
 - [Where one job's time goes](measurements/one-job.md)
+- [The cost of requests when many jobs share a CPU](measurements/busy-requests.md)
 - [The fixed cost of a job](measurements/job-fixed-cost.md)
 - [Version 0.4.0 beside its peers, and in other conditions](measurements/peers-0.4.md)
 - [Fewer FUSE requests on the writer](measurements/request-counts.md)

@@ -1,4 +1,4 @@
-"""A sealed or private mount puts prefetched files into the page cache before they are read."""
+"""A mount puts prefetched or newly written files into the page cache before they are read."""
 
 import contextlib
 import ctypes
@@ -39,8 +39,11 @@ def list_files(directory):
     return [directory / entry.name for entry in os.scandir(directory) if entry.stat()]
 
 
-def has_resident_first_page(path):
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 1, mmap.MAP_PRIVATE) as mapping:
+def has_resident_page(path, offset=0):
+    with (
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 1, mmap.MAP_PRIVATE, offset=offset) as mapping,
+    ):
         address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
         flags = ctypes.create_string_buffer(1)
         assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), flags) == 0
@@ -55,9 +58,20 @@ def test_walk_finds_later_files_in_the_page_cache(published_cluster, mount):
         for index, path in enumerate(paths):
             if index >= 10 and index % 4 == 0 and not has_found_preloaded_file:
                 time.sleep(0.05)  # The check opens a file, after which that file is not preloaded.
-                has_found_preloaded_file = any(map(has_resident_first_page, paths[index:][2:3]))
+                has_found_preloaded_file = any(map(has_resident_page, paths[index:][2:3]))
             assert path.read_bytes() == make_contents(path.name)
     assert has_found_preloaded_file
+
+
+def test_open_stores_only_the_last_page_of_a_new_file(writer):
+    path, contents = writer.path / "file", os.urandom(3 * mmap.PAGESIZE + 1)
+    with path.open("wb", buffering=0) as file:
+        file.write(contents)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    assert has_resident_page(path, 3 * mmap.PAGESIZE)
+    assert not has_resident_page(path)
+    assert path.read_bytes() == contents
 
 
 @contextlib.contextmanager
