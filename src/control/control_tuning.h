@@ -52,7 +52,8 @@ struct ControlTuning {
   std::uint32_t busy_answers_per_second = 256;
   // The sessions with a busy leader take relays in a cluster of at least this many nodes.
   std::uint32_t min_relayed_node_count = 32;
-  // Each costs the leader one packet for each batch, and itself one for each envelope.
+  // Each costs the leader one packet for each batch, and itself one for each envelope. A large
+  // cluster has more. See get_relay_count().
   std::size_t relay_count = 4;
   // The root aborts a sealed output that its job has not published within this time.
   Duration publication_timeout = 30s;
@@ -61,6 +62,10 @@ struct ControlTuning {
   std::uint32_t max_copies_per_node = 16;  // Rebuilds that have one node as their target.
   // Applies while more than 2 nodes, and more than a tenth of all nodes, are silent.
   double mass_silence_rebuilds_per_second = 10;
+
+  [[nodiscard]] constexpr std::size_t get_relay_count(std::size_t node_count) const {
+    return std::max(relay_count, std::min(node_count / kNodesPerRelay, kMaxRelayCount));
+  }
 
   [[nodiscard]] constexpr Duration get_invitation_wait(std::size_t node_count) const {
     return std::min(invitation_wait_per_node * static_cast<std::int64_t>(node_count),
@@ -146,7 +151,12 @@ struct ControlTuning {
 
   // Relays (docs/design/gateway.md)
 
-  static constexpr Duration kRelayBatchInterval = 2ms;
+  // At 2,000 jobs per second on 800 nodes, the nodes of one relay send and receive 7,000 envelopes
+  // per second. The maximum leaves candidates in a view's sample for the relays that fail.
+  static constexpr std::size_t kNodesPerRelay = 64;
+  static constexpr std::size_t kMaxRelayCount = 12;
+  // Between the batches of all relays together, so that more relays cost the leader no more input.
+  static constexpr Duration kRelayBatchInterval = 500us;
   // A larger envelope would delay those of the other nodes.
   static constexpr std::size_t kMaxRelayedEnvelopeBytes = 8192;
   // The leader's deadlines are late by up to the resolution. The timeout leaves 100 ms for the

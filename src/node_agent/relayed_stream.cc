@@ -101,19 +101,20 @@ bool RelayedStream::may_start_relay() const {
 
 // After each round of failures, one more candidate is tried, since the sample has dead nodes too.
 void RelayedStream::start_relay(const control::ClusterView& view, const Address& node_address) {
-  const std::vector<Address> candidates = list_relay_candidates(view, node_address, relay_count_);
+  const std::size_t relay_count = tuning_.get_relay_count(view.node_count());
+  const std::vector<Address> candidates = list_relay_candidates(view, node_address, relay_count);
   if (candidates.empty()) {
     backoff_end_time_ = runtime_.get_time() + ControlTuning::kRelayBackoff;
     return;
   }
   if (!stream_) {
     stream_.emplace(runtime_, session_id_, runtime_.generate_random() | 1);
-    candidate_offset_ = runtime_.generate_random() % relay_count_;
+    candidate_offset_ = runtime_.generate_random() % relay_count;
     return;
   }
   if (relay_id_ == kNoConnection) {
     const std::size_t candidate_count =
-        std::min(candidates.size(), relay_count_ + failure_count_ / relay_count_);
+        std::min(candidates.size(), relay_count + failure_count_ / relay_count);
     relay_id_ =
         runtime_.connect(candidates[(candidate_offset_ + failure_count_) % candidate_count], *this);
   }

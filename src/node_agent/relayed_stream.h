@@ -15,12 +15,9 @@ namespace ramvol {
 class RelayedStream final : private ConnectionHandler {
  public:
   // `deliver` gets the leader's envelopes in order. It may reset the session.
-  RelayedStream(Runtime& runtime, std::size_t relay_count,
+  RelayedStream(Runtime& runtime, const ControlTuning& tuning,
                 std::function<void(control::Envelope&)> deliver)
-      : runtime_(runtime),
-        relay_count_(relay_count),
-        deliver_(std::move(deliver)),
-        timers_(runtime) {}
+      : runtime_(runtime), tuning_(tuning), deliver_(std::move(deliver)), timers_(runtime) {}
   ~RelayedStream() override { runtime_.close(relay_id_); }
 
   // `session_id` is kNoConnection between two sessions.
@@ -48,7 +45,7 @@ class RelayedStream final : private ConnectionHandler {
   void schedule_deadline();
 
   Runtime& runtime_;
-  std::size_t relay_count_;
+  const ControlTuning& tuning_;
   std::function<void(control::Envelope&)> deliver_;
   TimerQueue timers_;
   ConnectionId session_id_ = kNoConnection;

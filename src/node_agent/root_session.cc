@@ -297,6 +297,12 @@ void RootSession::handle_frame(ConnectionId /*connection_id*/, const Frame& fram
   }
 }
 
+Duration RootSession::get_relay_batch_interval() const {
+  const std::size_t node_count = local_state_.get_view().node_count();
+  return ControlTuning::kRelayBatchInterval *
+         static_cast<std::int64_t>(options_.tuning.get_relay_count(node_count));
+}
+
 void RootSession::update_relay() {
   const control::ClusterView& view = local_state_.get_view();
   if (!is_leader_busy() || view.node_count() < options_.tuning.min_relayed_node_count ||

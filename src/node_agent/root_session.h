@@ -75,6 +75,8 @@ class RootSession final : private ConnectionHandler {
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
 
+  [[nodiscard]] Duration get_relay_batch_interval() const;
+
  private:
   void open_session(const Path& path, ConnectionId offered_id = kNoConnection);
   [[nodiscard]] bool is_session_broken() const;
@@ -115,7 +117,7 @@ class RootSession final : private ConnectionHandler {
   SegmentMarker marker_;
   DirectPathMonitor path_monitor_{runtime_, [this] { open_session({leader_path_.node_address}); }};
   LocalAccessTable access_table_{host_};
-  RelayedStream stream_{runtime_, options_.tuning.relay_count,
+  RelayedStream stream_{runtime_, options_.tuning,
                         std::bind_front(&RootSession::handle_envelope, this)};
 
   ConnectionId connection_id_{};

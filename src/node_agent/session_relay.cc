@@ -28,7 +28,7 @@ void SessionRelay::forward_to_leader(ConnectionId connection_id, std::uint64_t s
 }
 
 void SessionRelay::send_batch() {
-  next_batch_time_ = runtime_.get_time() + ControlTuning::kRelayBatchInterval;
+  next_batch_time_ = runtime_.get_time() + session_.get_relay_batch_interval();
   for (const std::string& body : batch_) {
     runtime_.send(session_.get_connection_id(), FrameType::kControl, {to_bytes(body)}, {});
   }
