@@ -54,6 +54,8 @@ inline constexpr std::uint32_t kProvenNodeCountFeatureLevel = 4;
 inline constexpr std::uint32_t kPublicationConditionFeatureLevel = 4;
 // The gateways of a saturated root leader send the queue notices for it.
 inline constexpr std::uint32_t kSaturationFeatureLevel = 4;
+// A replica lowers its own reservation when it has applied the seal.
+inline constexpr std::uint32_t kLocalShrinkFeatureLevel = 4;
 inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

@@ -59,7 +59,6 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   report.set_is_retired(status.is_retired);
   report.set_is_attached(status.is_attached);
   report.set_writer_term(get_value(status.writer_term));
-  report.set_configuration(encode_configuration(status.configuration));
   report.set_joint_version(status.joint_version);
   report.set_has_dropped_layers(status.has_dropped_layers);
   report.set_is_nearly_full(status.is_nearly_full);
@@ -79,9 +78,6 @@ void encode_usage(const ReplicaUsage& usage, control::ReplicaReport& report) {
   report.set_current_parameters(encode_record(usage.parameters));
   control::VolumeLabel label;
   report.set_has_cache_key(label.ParseFromString(usage.label) && !label.cache_key().empty());
-  for (const VolumeId layer_id : usage.layer_ids) {
-    report.add_layer_ids(get_value(layer_id));
-  }
   if (report.is_complete()) {
     report.set_live_bytes(usage.live_bytes);
     report.set_idle_ns(usage.idle_time.count());
@@ -90,7 +86,8 @@ void encode_usage(const ReplicaUsage& usage, control::ReplicaReport& report) {
 
 }  // namespace
 
-void ReplicaReporter::start_inventory() {
+void ReplicaReporter::start_inventory(std::uint64_t epoch) {
+  root_id_ = get_root_volume_id(epoch);
   reported_statuses_.clear();
   watch_deadlines_.clear();
   reported_usages_.clear();
@@ -155,9 +152,23 @@ bool ReplicaReporter::has_usage_changed(const ReplicaStatus& status, Time now) {
          (!status.is_attached && now - usage.idle_time >= reported.use_time + kUseTimeResolution);
 }
 
+std::optional<ReplicaStatus> ReplicaReporter::read_status(VolumeId volume_id) {
+  std::optional<ReplicaStatus> status = host_.get_status(volume_id);
+  if (!shrinks_sealed_replicas || !status || !status->is_sealed || !status->is_complete ||
+      status->is_corrupt || status->parameters.sealed_page_count != 0) {
+    return status;
+  }
+  if (std::optional<ReplicaUsage> usage = host_.get_usage(volume_id)) {
+    usage->parameters.sealed_page_count =
+        static_cast<std::uint32_t>(std::max<std::uint64_t>(usage->used_bytes / kPageSize, 1));
+    host_.update_replica(volume_id, usage->parameters);
+  }
+  return host_.get_status(volume_id);
+}
+
 void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_forced,
                                      Reports& reports) {
-  std::optional<ReplicaStatus> status = host_.get_status(volume_id);
+  std::optional<ReplicaStatus> status = read_status(volume_id);
   if (!status) {
     reported_statuses_.erase(volume_id);
     reported_usages_.erase(volume_id);
@@ -176,6 +187,15 @@ void ReplicaReporter::collect_volume(VolumeId volume_id, Time now, bool is_force
     reports.push_back(encode_status(*status));
     const ReplicaUsage usage = host_.get_usage(volume_id).value_or(ReplicaUsage{});
     encode_usage(usage, reports.back());
+    // The root that has created a volume knows its layers and its first configuration.
+    if (volume_id <= root_id_ || status->configuration.version != 1) {
+      reports.back().set_configuration(encode_configuration(status->configuration));
+    }
+    if (volume_id <= root_id_) {
+      for (const VolumeId layer_id : usage.layer_ids) {
+        reports.back().add_layer_ids(get_value(layer_id));
+      }
+    }
     reported_usages_[volume_id] = {usage.live_bytes, now - usage.idle_time};
   }
   if (has_changed) {

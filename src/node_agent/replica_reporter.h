@@ -17,7 +17,8 @@ class ReplicaReporter {
   explicit ReplicaReporter(ReplicaHost& host) : host_(host) {}
 
   // Forgets all earlier reports. The changes of a replica are collected once it has been reported.
-  void start_inventory();
+  // `epoch` is that of the root which gets the reports.
+  void start_inventory(std::uint64_t epoch);
   // Returns up to `max_count` further replicas, with their parameters and labels.
   Reports collect_inventory(Time now, std::size_t max_count);
   [[nodiscard]] bool has_unlisted_replicas() const { return !unlisted_ids_.empty(); }
@@ -35,12 +36,17 @@ class ReplicaReporter {
   // every job makes, and on which the root does not act: the first leader, and the attachment.
   bool omits_routine_changes = false;
 
+  // While this is set, a replica gives back its unused reservation before it reports its seal. That
+  // saves the root's command, and the report of its result. Needs kLocalShrinkFeatureLevel.
+  bool shrinks_sealed_replicas = false;
+
   // Makes the next collect_forced() include the volume, even if it has no replica here.
   void force_report(VolumeId volume_id) { forced_ids_.insert(volume_id); }
   void collect_forced(Time now, Reports& reports);
 
  private:
   void collect_volume(VolumeId volume_id, Time now, bool is_forced, Reports& reports);
+  std::optional<ReplicaStatus> read_status(VolumeId volume_id);
   bool has_usage_changed(const ReplicaStatus& status, Time now);
 
   struct ReportedUsage {
@@ -49,6 +55,7 @@ class ReplicaReporter {
   };
 
   ReplicaHost& host_;
+  VolumeId root_id_{};  // The root has created every volume with a higher id.
   std::map<VolumeId, ReplicaStatus> reported_statuses_;
   std::map<VolumeId, ReportedUsage> reported_usages_;
   std::map<VolumeId, Time> watch_deadlines_;

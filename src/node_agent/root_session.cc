@@ -207,7 +207,7 @@ void RootSession::open_session(const Path& path, ConnectionId offered_id) {
   control::NodeReport report;
   *report.mutable_registration() = make_registration();
   send_previous_records(report.registration());
-  reporter_.start_inventory();
+  reporter_.start_inventory(local_state_.get_epoch());
   send_reports({}, std::move(report));
   scan_timer_ = timers_.schedule(options_.tuning.scan_interval, [this] { run_scan(); });
 }
@@ -346,6 +346,8 @@ void RootSession::execute_command(const control::NodeCommand& command) {
         spdlog::info("the root leader at {} has accepted this node", leader_path_.node_address);
       }
       local_state_.learn_leader_view(command.view());
+      reporter_.shrinks_sealed_replicas =
+          command.view().feature_level() >= kLocalShrinkFeatureLevel;
       if (!std::exchange(is_accepted_, true)) {
         session_observer();
       }

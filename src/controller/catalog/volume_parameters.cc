@@ -20,8 +20,15 @@ VolumeParameters get_replica_parameters(const Volume& volume) {
   return parameters;
 }
 
+// A replica may have lowered its own reservation, and no update raises that again.
 bool has_current_parameters(const Volume& volume, const PlacedReplica& replica) {
-  return replica.observation && replica.observation->parameters == get_replica_parameters(volume);
+  if (!replica.observation) {
+    return false;
+  }
+  VolumeParameters parameters = get_replica_parameters(volume);
+  parameters.sealed_page_count =
+      std::max(parameters.sealed_page_count, replica.observation->parameters.sealed_page_count);
+  return replica.observation->parameters == parameters;
 }
 
 // A replica that has not applied the seal may need the full size to replay its log.

@@ -651,8 +651,14 @@ void ClusterState::update_volume(Volume& volume, absl::FunctionRef<void()> chang
                                                         : previous_layer_ids);
   }
   if (volume.parameters != previous_parameters) {
+    // An update that is on its way still suffices for a replica that has shrunk by itself.
+    VolumeParameters shrunk_parameters = previous_parameters;
+    shrunk_parameters.sealed_page_count = volume.parameters.sealed_page_count;
     for (PlacedReplica& replica : volume.replicas) {
-      replica.update_session_id = kNoConnection;
+      if (volume.parameters != shrunk_parameters || !replica.observation ||
+          replica.observation->parameters.sealed_page_count < shrunk_parameters.sealed_page_count) {
+        replica.update_session_id = kNoConnection;
+      }
     }
   }
   store_volume(volume);

@@ -92,7 +92,7 @@ TEST_F(Clones, ReadNothingFromAReplicaThatLacksTheSeal) {
   const VolumeId clone_id = clone_volume("parent", "clone").value().volume_id;
   const Attachment clone = cluster.attach_reader(clone_id).value();
   cluster.advance_time(1s);
-  EXPECT_EQ(voters[0]->get_status(parent_id)->parameters.sealed_page_count, 0);
+  EXPECT_EQ(voters[2]->get_status(parent_id)->parameters.sealed_page_count, 0);
 
   voters[0]->stop_daemon();
   voters[1]->stop_daemon();

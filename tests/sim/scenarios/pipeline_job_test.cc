@@ -178,7 +178,7 @@ class PipelineJobs : public testing::Test, protected RootScenario {
 };
 
 // Each volume needs a creation on three nodes, at most one question for its seal, and updates for
-// its publication, its smaller reservation and the end of its key.
+// its publication and the end of its key.
 TEST_F(PipelineJobs, CostABusyLeaderFewCommands) {
   const std::size_t concurrency = 5 * job_nodes.size();
   const std::size_t job_count = 3 * concurrency;
@@ -194,7 +194,7 @@ TEST_F(PipelineJobs, CostABusyLeaderFewCommands) {
   }
   EXPECT_EQ(message_counts["creations"], 6 * job_count);
   EXPECT_LE(message_counts["refreshes"], 2 * job_count);
-  EXPECT_LE(message_counts["updates"], 15 * job_count);
+  EXPECT_LE(message_counts["updates"], 9 * job_count);
 }
 
 TEST_F(RootTest, DeletionsThatWaitForSlowNodesLeaveTheWindow) {
