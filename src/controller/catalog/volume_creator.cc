@@ -173,11 +173,13 @@ void VolumeCreator::advance_creation(const QualifiedName& name) {
 void VolumeCreator::advance_all_creations() {
   const Time now = context_.runtime.get_time();
   clock_.advance(now);
-  for (auto next = creations_.begin(); next != creations_.end();) {
+  auto next = creations_.lower_bound(next_retry_name_);
+  while (next != creations_.end() && context_.runtime.get_time() < now + kRetryTimeSlice) {
     if (const auto entry = next++; now >= entry->second.next_check_time) {
       advance_creation(QualifiedName(entry->first));
     }
   }
+  next_retry_name_ = next != creations_.end() ? next->first : QualifiedName{};
   schedule_retry();
 }
 

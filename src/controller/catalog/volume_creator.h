@@ -28,6 +28,9 @@ class VolumeCreator {
 
  private:
   static constexpr Duration kRetryInterval = 25ms;
+  // A creation that waits for space visits every node in each retry, and thousands may wait. They
+  // must leave time for the deletions that free the space.
+  static constexpr Duration kRetryTimeSlice = 5ms;
   // A creation at its tenant's quota waits this long for sealed volumes to shrink, and then evicts.
   static constexpr Duration kMaxShrinkWait = 500ms;
 
@@ -74,6 +77,7 @@ class VolumeCreator {
   Membership& membership_;
   std::map<QualifiedName, Creation> creations_;
   TimerId retry_timer_;
+  QualifiedName next_retry_name_;  // Where the last time slice has ended.
   // A slow leader has unread reports, so its own delays must not count against a node.
   RunningClock clock_{2 * kRetryInterval};
 };

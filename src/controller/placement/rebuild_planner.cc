@@ -31,6 +31,7 @@ Targets classify_targets(const ControllerContext& context, const Volume& volume,
       volume.learner_stall_time &&
       context.runtime.get_time() - *volume.learner_stall_time >= context.tuning.dead_timeout;
   Targets targets;
+  targets.kept.reserve(volume.replicas.size());
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.is_target()) {
       continue;
@@ -88,7 +89,9 @@ bool has_emptier_domain(const ClusterState& state, const Replicas& kept) {
 
 bool should_spread(const ClusterState& state, const Volume& volume, const PlacedReplica& leader,
                    const Replicas& kept) {
-  return (volume.is_root() ? has_emptier_domain(state, kept)
+  // The reconciler counts a volume as healthy only if its voters are in enough domains.
+  return volume.counted_state != control::VOLUME_HEALTHY &&
+         (volume.is_root() ? has_emptier_domain(state, kept)
                            : count_domains(get_nodes(kept)) < state.get_required_domain_count()) &&
          !volume.has_pending_intent() &&
          std::ranges::all_of(kept, [&](auto* replica) { return is_sound_voter(leader, *replica); });

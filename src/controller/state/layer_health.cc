@@ -16,6 +16,11 @@ std::size_t count_voter_domains(const Volume& volume) {
   return count_domains(nodes);
 }
 
+// Every change that can affect its state marks a volume as dirty.
+bool is_known_healthy(const Volume* layer) {
+  return layer != nullptr && !layer->is_dirty && layer->counted_state == control::VOLUME_HEALTHY;
+}
+
 bool awaits_reports(const Volume& volume) {
   return !volume.leaderless_time && !volume.may_have_later_configuration() &&
          volume.has_quorum([](const PlacedReplica& replica) {
@@ -51,6 +56,9 @@ control::VolumeState assess_layer(ClusterState& state, VolumeId layer_id, Time n
   if (layer == nullptr) {
     return state.has_complete_inventory() ? control::VOLUME_LOST : control::VOLUME_UNAVAILABLE;
   }
+  if (is_known_healthy(layer)) {
+    return control::VOLUME_HEALTHY;
+  }
   return layer->phase == control::PHASE_DELETED ? control::VOLUME_LOST : assess_volume(*layer, now);
 }
 
@@ -67,8 +75,12 @@ LayeredState assess_with_layers(ClusterState& state, const Volume& volume, Time 
 LayeredState assess_for_report(ClusterState& state, const Volume& volume, Time now) {
   LayeredState worst{adjust_for_report(state, &volume, assess_volume(volume, now))};
   for (const VolumeId layer_id : volume.get_layer_ids()) {
-    if (const auto layer_state = adjust_for_report(state, state.find_volume(layer_id),
-                                                   assess_layer(state, layer_id, now));
+    const Volume* layer = state.find_volume(layer_id);
+    if (is_known_healthy(layer)) {
+      continue;
+    }
+    if (const auto layer_state =
+            adjust_for_report(state, layer, assess_layer(state, layer_id, now));
         layer_state > worst.state) {
       worst = {layer_state, layer_id};
     }

@@ -66,6 +66,16 @@ Configuration Volume::get_configuration() const {
   return configuration;
 }
 
+Configuration Volume::get_member_flags() const {
+  Configuration configuration;
+  for (const PlacedReplica& replica : replicas) {
+    if (replica.member_flags) {
+      configuration.add_member({.flags = *replica.member_flags, .replica_id = replica.replica_id});
+    }
+  }
+  return configuration;
+}
+
 Configuration Volume::get_target() const {
   Configuration target{.intent_id = intent_id};
   for (const PlacedReplica& replica : replicas) {

@@ -195,9 +195,12 @@ struct Volume {
   // Returns whether the voters that satisfy `predicate` are a quorum of the configuration.
   template <typename Predicate>
   [[nodiscard]] bool has_quorum(const Predicate& predicate) const {
-    return get_configuration().has_quorum(
+    return get_member_flags().has_quorum(
         [&](const Member& member) { return predicate(*find_replica(member.replica_id)); });
   }
+
+  // Returns get_configuration() with only each member's id and flags, which visits no node.
+  [[nodiscard]] Configuration get_member_flags() const;
 };
 
 // Returns the label for a replica of the volume with these fields.
