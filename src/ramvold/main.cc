@@ -4,6 +4,9 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#ifdef RAMVOL_USES_MIMALLOC
+#include <mimalloc.h>
+#endif
 
 #include "anchor/logging.h"
 #include "base/error.h"
@@ -77,6 +80,23 @@ void grow_descriptor_table() {
       fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kDescriptorCount) - 1));
 }
 
+// mimalloc already has the event loop's first 32 MiB, in small pages, so an idle daemon stays
+// small. A root leader's heap grows into this arena, and so misses the TLB far less often.
+void add_huge_page_arena() {
+#ifdef RAMVOL_USES_MIMALLOC
+  constexpr std::size_t kArenaBytes = kGiB;
+  constexpr std::size_t kAlignment = 64 * kMiB;  // Of mimalloc's segments.
+  std::size_t mapped_bytes = kArenaBytes + kAlignment;
+  void* address =
+      mmap(nullptr, mapped_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address != MAP_FAILED && madvise(address, mapped_bytes, MADV_HUGEPAGE) == 0) {
+    mi_manage_os_memory(std::align(kAlignment, kArenaBytes, address, mapped_bytes), kArenaBytes,
+                        /*is_committed=*/false, /*is_large=*/false, /*is_zero=*/true,
+                        /*numa_node=*/-1);
+  }
+#endif
+}
+
 Result<std::unique_ptr<EventLoop>> create_event_loop(DaemonStart& start, AddressSpaceHolder& holder,
                                                      std::size_t max_descriptors_in_flight) {
   const Result<TlsPolicy> tls_policy = parse_tls_policy(start.parameters.tls_policy);
@@ -113,6 +133,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   RAMVOL_RETURN_IF_ERROR(populator);
   Result<AddressSpaceHolder> holder = AddressSpaceHolder::spawn();
   RAMVOL_RETURN_IF_ERROR(holder);
+  add_huge_page_arena();
   const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
   RAMVOL_RETURN_IF_ERROR(check_previous_release((*mapping)->get_memory()));
