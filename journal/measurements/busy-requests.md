@@ -49,6 +49,13 @@ Milliseconds for a job of `volume`, without and with the change, in three runs o
 The first change gained 2 to 9% in four earlier runs on `675029fd`, and nothing in a fifth. A wait used to compute its deadline from a timeout and a later reading of the clock, so the deadline moved, and the timer was set again. A job now sets it 55 times instead of 550.
 The third change costs a `READ` if the kernel has evicted an earlier page of that file.
 
+One whole job alone on its four CPUs is no slower. These are the medians and ranges of four alternating runs of `node` in `bench/jobs.py`, on loopback. It took 3.29 s (2.59-3.91) on tmpfs.
+
+| Seconds | Before | After | The mount's CPU time: before; after |
+|---|---|---|---|
+| `--async` | 7.04 (5.28-7.97) | 5.96 (5.38-7.93) | 3.37; 2.91 |
+| A cache | 3.83 (3.52-4.56) | 3.91 (3.49-4.23) | 1.20; 1.15 |
+
 ## What failed, or was not kept
 
 | Attempt | Result |
