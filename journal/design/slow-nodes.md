@@ -24,7 +24,9 @@ The [earlier rule](../bugs/starved-leader-kept-its-volumes.md) needed ticks that
 | The root waits for the third replica of a creation | Only if that node is not slow and the root is not busy. The late replica made nodes suspect that had reported 0.3 s before |
 
 **A wrong guess.** After the first version, one operation of the simulated `cap-node` waited for 60 s instead of 18 s, and the handovers were blamed. But the old code has 20 to 60 s on four other seeds.
-The rule that came of it stays, on an argument and without a measured gain: if the writer is behind the same link, a handover makes its data cross that link twice.
+The rule that came of it stays for another reason: if the writer is behind the same link, a handover makes its data cross that link twice, and its renewals too.
+The leader first learned of a local writer from its writes. In an upgrade of 50 real nodes beside a capped machine, restarted leaders saw none in time. Two runs had 74 and 151 new terms, and in the second, on two CPUs, 42 volumes were listed as not attached.
+It now learns from the renewals, and the next run had neither.
 
 ## Results
 

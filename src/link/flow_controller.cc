@@ -468,7 +468,7 @@ FlowController::State FlowController::get_state(ConnectionId connection_id) cons
           .round_trip_time = peer->round_trip_time,
           .queued_bytes = peer->queued_bytes + runtime_.get_queued_bytes(connection_id),
           .in_flight_bytes = peer->output.get_in_flight_bytes(),
-          .is_local = peer->is_local};
+          .is_local = peer->is_local && !peer->is_remote_control};
 }
 
 }  // namespace ramvol

@@ -77,7 +77,7 @@ class FlowController {
     Duration round_trip_time{};
     std::size_t queued_bytes = 0;
     std::uint64_t in_flight_bytes = 0;  // Of the payloads that are sent, and not acknowledged.
-    bool is_local = false;              // Within this machine, or a control connection.
+    bool is_local = false;              // Within this machine.
   };
   [[nodiscard]] State get_state(ConnectionId connection_id) const;
   // Returns the lower median of the queueing delays to the other machines that have answered a ping

@@ -94,7 +94,7 @@ void LeadershipTransfer::transfer_if_slow(bool has_overdue_write) {
     return;
   }
   // The writes of this machine would still cross its link, and then come back to this replica.
-  if (context.delay_meter.get_tick_delay() < kMinSlowNodeDelay &&
+  if (context.delay_meter.get_tick_delay() < std::max(kMinSlowNodeDelay, delay / 2) &&
       context.flow.get_state(writer_connection_id_).is_local) {
     return;
   }

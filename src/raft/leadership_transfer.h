@@ -32,7 +32,7 @@ class LeadershipTransfer {
   // `has_overdue_write` and no slow follower, it resigns instead of delivering its log first.
   void transfer_if_slow(bool has_overdue_write);
 
-  // An attach or a write has arrived on that connection.
+  // A writer's attach or renewal has arrived on that connection.
   void record_writer(ConnectionId connection_id) { writer_connection_id_ = connection_id; }
   void record_restart();
   void check_timeout();

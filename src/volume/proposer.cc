@@ -344,7 +344,7 @@ bool Proposer::append_proposal(Proposal proposal) {
     is_waiting_for_admission_ = true;
     return false;
   }
-  if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kWrite) {
+  if (header.kind == EntryKind::kGrant) {
     leader.record_writer(proposal.requester.connection_id);
   }
   const auto writer_replica_id =

@@ -17,6 +17,9 @@ constexpr std::size_t kMaxPendingRenewals = 32;
 void RenewalQueue::add_renewal(const Requester& requester, const EntryHeader& header,
                                Duration attachment_age) {
   const PendingRenewal renewal{requester, header, attachment_age};
+  if (Leader* leader = raft_.get_leader()) {
+    leader->record_writer(requester.connection_id);
+  }
   if (raft_.get_leader() == nullptr ||
       raft_.get_state().get_log_feature_level() < kRenewalRoundFeatureLevel) {
     return propose_renewal(renewal);

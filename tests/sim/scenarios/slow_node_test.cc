@@ -143,7 +143,8 @@ TEST_P(DelayedLink, CausesAHandoverUnlessTheWriterIsBehindIt) {
   SimulatedClient& client = cluster.add_client({});
   client.machine_link = &links[GetParam() ? 0 : 3];
   const Attachment writer = client.start_attach(volume_id, true).wait_for_result().value();
-  ASSERT_OK(writer.write_bytes(0, "data"));
+  cluster.get_node(0).crash_daemon();  // Its successor learns of the idle writer from a renewal.
+  cluster.advance_time(1s);
   LinkQueue& uplink = links[0].uplink;
   uplink.buffer_time = 1s;
 
