@@ -418,6 +418,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`fstat` returned a size that the writer's kernel lacked](bugs/size-ahead-of-kernel.md)
 - [Two tests failed on a slow CPU](bugs/slow-cpu-prolongs-outage.md)
 - [A slow follower lapsed attachments and stalled healthy volumes](bugs/slow-follower.md)
+- [A copy stopped for good after its connection had closed](bugs/copy-awaited-a-closed-link.md)
 - [A reader on a slow link never answered](bugs/slow-reader-never-answered.md)
 - [Slow volumes held two queues that a healthy volume needed](bugs/slow-volumes-hold-shared-queues.md)
 - [Two jobs in one directory received each other's files](bugs/stacked-mounts.md)

@@ -202,6 +202,7 @@ void LinkTable::close_link(Link& link) {
   close_connection(link.connection_id);
   close_connection(link.control_id);
   link.has_control_answer = link.is_daemon_stalled = false;
+  link.transfer_scan_count = 0;  // Only the scans of a connected link lower it.
   if (!link.is_open) {
     link.path.proxy_address.reset();
   }

@@ -3,6 +3,7 @@
 #include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/client_messages.h"
+#include "wire/frame_type.h"
 
 namespace ramvol::sim {
 namespace {
@@ -122,6 +123,31 @@ TEST(SlowLinks, CarryACopyWhoseChunksTakeLongerThanTheirRetryTime) {
   scenario.node_c.start_daemon();
   EXPECT_TRUE(scenario.cluster.poll_until(
       [&] { return scenario.cluster.is_converged(scenario.volume_id); }, 10s));
+}
+
+// The handshake counts as progress of the awaited chunk. When the link closes, it has been unused
+// for over a second, so it does not reconnect by itself.
+TEST(SlowLinks, ResumeACopyWhoseConnectionClosesBeforeItsChunk) {
+  GroupScenario scenario({.tuning = {.max_retained_pages = 8}});
+  scenario.node_c.stop_daemon();
+  ASSERT_OK(scenario.writer.write_bytes(0, std::string(128 * kKiB, 'x')));
+  scenario.cluster.advance_time(1s);
+  scenario.filter_frames(FrameAction::kDrop,
+                         [&](const Host& source, const Host& destination, const Frame& frame) {
+                           return &source == &scenario.node_b && &destination == &scenario.node_c &&
+                                  frame.type != FrameType::kHello;
+                         });
+  scenario.node_c.start_daemon();
+  scenario.cluster.advance_time(1400ms);
+  const auto is_complete = [&] {
+    return scenario.node_c.get_status(scenario.volume_id)->is_complete;
+  };
+  ASSERT_FALSE(is_complete());
+
+  scenario.clear_frame_filter();
+  scenario.network.reset_connections(scenario.node_c, /*probability=*/1);
+
+  EXPECT_TRUE(scenario.cluster.wait_until(is_complete, 5s));
 }
 
 TEST(SlowLinks, KeepTheSlowerFollowerCloseEnoughToReplaceTheFasterOne) {
