@@ -50,7 +50,7 @@ The gains of the dormancy and of the single replica are within the noise of thes
 The single replica should matter more with 800 nodes, where most requests need a new connection; that was not measured by itself. The unused links were more frequent here than at full size, because a layer more often had a local replica.
 
 **Fewer statuses** sent each in the packet of the frame that causes it, let a receiver ping once in 100 ms, and announced small decreases of credit only on a full link. That saved about 3% of the packets, and no CPU time.
-It also gave five scenarios of the simulator executions that miss their bounds. Those do so without it too, in two to four of eight other seeds, but the gain did not justify replacing them.
+It also gave five scenarios of the simulator executions that miss their bounds. Those do so without it too, in two to four of seven other seeds, but the gain did not justify replacing them.
 
 ## What stands in the way
 
