@@ -228,6 +228,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Exports, imports and jobs that save nothing evicted their keys](bugs/reading-evicted-keys.md)
 - [Two deletions of a key did not stop running jobs](bugs/deletion-of-absent-or-skipped-key.md)
 - [Three faults in the salvage of a clone](bugs/salvage-of-layers.md)
+- [A deleted layer kept a lost one alive after a salvage](bugs/deleted-layer-kept-lost-layer.md)
+- [A salvage looked up a layer by its old name](bugs/salvage-used-old-layer-name.md)
 - [A deleted volume reappeared after a root recovery](bugs/deleted-volume-after-root-recovery.md)
 - [Rebuilds stopped at 48 recorded replicas](bugs/full-record-blocked-rebuilds.md)
 - [Former root voters on dead nodes ended the lease](bugs/dead-former-voters-ended-the-lease.md)

@@ -25,7 +25,7 @@ A relayed exit code involves no local signal. SIGCHLD is not queued, so for a pi
 For a cache or a plain volume, the rule is again that of 0.4.0: exit code 143 does not count, and a late death by the signal counts beside a late write.
 The tracer also saw a foreign signal in the first 0.5 s. That is now missed for an orphan that has a handler, ends in that time, and has not changed the output.
 
-**A related report.** `timeout 60 server & kill $!` failed a complete job if the server took 1 s to end with 143. It still does, because that cannot be told from a relayed failure.
+**A related report.** `timeout 60 server & kill $!` failed a complete job if the server took 1 s to end with 143. It still does, because that cannot be told from a relayed failure, unless the signal is still pending at the exit: 1 of 3 such jobs failed. None of 21 failed with `wait`, exit code 0, or a shutdown of 0.1 s.
 It could also fail with a prompt server, because `timeout` ignores SIGTERM once it has forwarded it, and so had no handler. Ignoring SIGTERM now counts like a handler.
 
 **Tests.** `test_handler_for_sigterm_does_not_excuse_a_later_failure` and `test_server_that_has_changed_nothing_may_end_promptly_after_the_command`.

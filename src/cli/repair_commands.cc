@@ -228,12 +228,32 @@ struct LayerCopy {
   std::shared_ptr<VolumeIo> reader;
 };
 
+// A layer's name changes when it is replaced or deleted, and another volume can then take it.
+template <typename Answer, typename Method>
+Result<Answer> call_root_for_layer(ClusterClient& client, Method method, const VolumeRoute& layer,
+                                   VolumeId (*get_volume_id)(const Answer&)) {
+  for (std::string name = layer.name;;) {
+    Result<Answer> answer = client.call_root<Answer>(method, name);
+    if (answer ? get_volume_id(*answer) == layer.volume_id
+               : answer.error().code != ErrorCode::kNotFound) {
+      return answer;
+    }
+    const auto route = client.call_root<VolumeRoute>(&RootClient::locate_volume, layer.volume_id);
+    RAMVOL_RETURN_IF_ERROR(route);
+    if (std::exchange(name, route->name) == route->name) {
+      return make_error(ErrorCode::kNotFound, "layer {} is not found by its name", name);
+    }
+  }
+}
+
 // An unavailable layer becomes lost once its silent nodes are removed, and with it all its clones.
 Result<bool> needs_layer_copy(ClusterClient& client, const VolumeRoute& layer) {
   if (layer.is_lost) {
     return true;
   }
-  return client.call_root<control::VolumeSummary>(&RootClient::get_volume_info, layer.name)
+  return call_root_for_layer<control::VolumeSummary>(
+             client, &RootClient::get_volume_info, layer,
+             [](const control::VolumeSummary& volume) { return VolumeId{volume.volume_id()}; })
       .map([](const control::VolumeSummary& volume) {
         // The state also covers the layers below this one, and follows a loss only after seconds.
         int majority_margin = 0;
@@ -251,12 +271,10 @@ Result<VolumeId> copy_layer(ClusterClient& client, InterruptibleWait& wait,
                             const VolumeRoute& layer, std::vector<LayerCopy>& copies,
                             Json& zeroed_pages) {
   // The key that a token has got with the clone's route allows only reads through that clone.
-  const Result<VolumeRoute> source = client.find_route(layer.name);
+  const auto source =
+      call_root_for_layer<VolumeRoute>(client, &RootClient::find_volume, layer,
+                                       [](const VolumeRoute& route) { return route.volume_id; });
   RAMVOL_RETURN_IF_ERROR(source);
-  if (source->volume_id != layer.volume_id) {
-    return make_error(ErrorCode::kBusy, "layer {} was deleted meanwhile; repeat the salvage",
-                      layer.name);
-  }
   const CreateVolumeOptions request{
       .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),
       .parameters = {.size_bytes = layer.parameters.size_bytes, .ttl = kTemporaryVolumeTtl}};

@@ -88,7 +88,7 @@ void EvictionPlan::free_volume_and_layers(VolumeId volume_id) {
     }
   }
   // A layer reaches its count of clones once, when its last clone is freed.
-  const LayerIdList layer_ids = volume->get_layer_ids();
+  const LayerIdList layer_ids = volume->get_referenced_layer_ids();
   for (const VolumeId layer_id : layer_ids | std::views::reverse) {
     ++freed_clone_counts_[layer_id];
     free_volume_and_layers(layer_id);

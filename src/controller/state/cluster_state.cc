@@ -558,7 +558,8 @@ void ClusterState::index_volume(Volume& volume, std::span<Node* const> previous_
                                 const LayerIdList& previous_layer_ids) {
   index_names(volume);
   index_keys(volume);
-  if (const LayerIdList layer_ids = volume.get_layer_ids(); layer_ids != previous_layer_ids) {
+  if (const LayerIdList layer_ids = volume.get_referenced_layer_ids();
+      layer_ids != previous_layer_ids) {
     for (const VolumeId layer_id : previous_layer_ids) {
       std::set<VolumeId>& clone_ids = clone_ids_by_layer_[layer_id];
       if (clone_ids.erase(volume.volume_id); clone_ids.empty()) {
@@ -638,7 +639,7 @@ void ClusterState::update_transient_fields(Volume& volume, absl::FunctionRef<voi
 
 void ClusterState::update_volume(Volume& volume, absl::FunctionRef<void()> change) {
   const VolumeParameters previous_parameters = volume.parameters;
-  const LayerIdList previous_layer_ids = volume.get_layer_ids();
+  const LayerIdList previous_layer_ids = volume.get_referenced_layer_ids();
   const bool has_pinned_layers = volume.pins_layers();
   absl::InlinedVector<Node*, kMaxMembers> previous_nodes;
   std::ranges::transform(volume.replicas, std::back_inserter(previous_nodes), &PlacedReplica::node);

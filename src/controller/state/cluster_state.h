@@ -165,7 +165,7 @@ class ClusterState {
   // `change` may modify only fields that are not stored. Marks the volume as dirty.
   void update_transient_fields(Volume& volume, absl::FunctionRef<void()> change);
 
-  // Returns the volumes that have `layer_id` in their list of layers.
+  // Returns the volumes that have `layer_id` in get_referenced_layer_ids().
   [[nodiscard]] const std::set<VolumeId>& get_clone_ids(VolumeId layer_id) const;
 
   // Of the earlier versions of `key` whose replicas may not know of their end yet, returns the one

@@ -74,7 +74,7 @@ LayeredState assess_with_layers(ClusterState& state, const Volume& volume, Time 
 
 LayeredState assess_for_report(ClusterState& state, const Volume& volume, Time now) {
   LayeredState worst{adjust_for_report(state, &volume, assess_volume(volume, now))};
-  for (const VolumeId layer_id : volume.get_layer_ids()) {
+  for (const VolumeId layer_id : volume.get_referenced_layer_ids()) {
     const Volume* layer = state.find_volume(layer_id);
     if (is_known_healthy(layer)) {
       continue;

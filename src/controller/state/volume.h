@@ -163,8 +163,13 @@ struct Volume {
     return may_hide_majority && !lineage.has_served();
   }
 
-  // Returns the layers to which it refers: none once it is deleted.
+  // Returns the layers that a reader of it needs: none once it is freed.
   [[nodiscard]] LayerIdList get_layer_ids() const;
+  // Returns the layers that it keeps from being freed: none if it remains only as a layer, because
+  // each clone lists all of its own.
+  [[nodiscard]] LayerIdList get_referenced_layer_ids() const {
+    return parameters.may_have_key() ? get_layer_ids() : LayerIdList();
+  }
 
   // Returns null if no replica has `replica_id`.
   [[nodiscard]] const PlacedReplica* find_replica(ReplicaId replica_id) const;
