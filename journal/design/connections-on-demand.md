@@ -68,8 +68,28 @@ The daemon accepted 64 connections in each turn, about as many as it completes, 
 
 In a lasting backlog, a queue with one timeout serves each handshake just before it expires. So a key exchange no longer starts in the last of its five seconds. This follows from the code, and was not measured.
 
+## A root leader without spare packets
+
+The [open case](fleet-connections.md#what-remains) has 1,000 attached volumes on 16 nodes, 20 job starts per second, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines. The host had a load of about 145 on 32 CPUs.
+
+The sessions sent about 2 MB after the stall: five or more reports for each replica, of every step of its group's election, which had waited in the sockets. A node now holds its changes while TCP retransmits. In one run each, the leader then received
+about 1.0 MB instead of 1.5 MB on its accepted connections. Jobs started no sooner.
+
+A capture explains that. **The leader already sends 717 packets per second before the stall**, half to its followers and half to the sessions. So the recovery has no spare capacity, and takes about 9 s:
+
+| The leader's packets per second | Before | 4 to 12 s after the start of the stall |
+|---|---|---|
+| To its followers, on existing connections | 361 | 275, much of it pure ACKs and duplicates on the control connections |
+| On existing sessions | 357 | 116 |
+| On new connections: probes, invitations and sessions of nodes | 0 | 309 |
+
+Those connections grow with the nodes, not with the jobs. Restarting the leader's time of silence when a cut-off node gets its first answer, so that it probes through no proxy, gained nothing in one run and was not kept.
+
+Since a slow leader [hands over](../../docs/design/slow-nodes.md), the root changes its leader once in this case, in five of five runs, although its successor has the same cap. Between 0 and 6 jobs then failed, against 6 to 8 in three runs with handovers disabled.
+
 ## What remains
 
+- Behind a link that is already full, the root needs about 9 s to recover from a stall of many nodes.
 - A reader without a local voter opens one connection for its attach.
 - After a real election, each client of that volume connects to all its members.
 - A daemon also marks the connections that it opens as a client's proxy.

@@ -70,6 +70,6 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 - **A full link of the root leader prolongs a short stall.** With 1,000 attached volumes, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines, the root keeps its leader. But almost no job starts for another 10 to 12 s, and 3 to 25 fail. The last failure came 11 to 16 s after the start of the stall, on a heavily overloaded host.
   The first guesses were the stalled clients' route lookups and their standby threads, and a run without either one was no better. The leader's sockets showed about 2.8 MB from the nodes' sessions, probably the reports of each group's lost and regained leader.
   But holding those reports back while a heartbeat is unanswered for 0.5 s gained nothing in one run, and was reverted. The voters also accept 430 to 600 connections, many from writers whose volumes have a replica there.
-  Next, count the bytes of the sessions by kind of envelope, and the time that they spend in TCP's backoff. A [handover](../bugs/root-leader-on-slow-link.md) would not help here, since all voters are slow.
+  [The next entry](connections-on-demand.md#a-root-leader-without-spare-packets) counts those packets.
 - The delegate is not replaced if only its own paths are broken as well as those of its node.
 - Nothing here was measured on separate machines.

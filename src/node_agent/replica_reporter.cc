@@ -111,7 +111,8 @@ ReplicaReporter::Reports ReplicaReporter::collect_inventory(Time now, std::size_
 
 ReplicaReporter::Reports ReplicaReporter::collect_changes(Time now, bool includes_progress) {
   Reports reports;
-  for (const VolumeId volume_id : host_.list_active_volumes(kMaxReportDelay)) {
+  const Duration scan_age = now - std::exchange(scan_time_, now).value_or(now);
+  for (const VolumeId volume_id : host_.list_active_volumes(scan_age + kMaxReportDelay)) {
     if (const auto entry = reported_statuses_.find(volume_id); entry != reported_statuses_.end()) {
       const ReplicaStatus& status = entry->second;
       collect_volume(volume_id, now, includes_progress && !status.is_complete && !status.is_corrupt,

@@ -59,6 +59,7 @@ class ReplicaReporter {
   std::map<VolumeId, ReplicaStatus> reported_statuses_;
   std::map<VolumeId, ReportedUsage> reported_usages_;
   std::map<VolumeId, Time> watch_deadlines_;
+  std::optional<Time> scan_time_;  // Of the latest collect_changes().
   std::set<VolumeId> forced_ids_;
   std::vector<VolumeId> unlisted_ids_;  // In descending order.
 };

@@ -241,6 +241,7 @@ void RootSession::close_session() {
   timers_.cancel(prompt_timer_);
   path_monitor_.stop_probes();
   lease_request_time_ns_.reset();
+  is_path_stalled_ = false;
   refresh_id_ = 0;
   busy_end_time_ = {};
   stall_time_ = kNever;
@@ -563,7 +564,9 @@ void RootSession::run_scan() {
     *report.mutable_counters() = encode_counters(host_.get_counters());
   }
   reporter_.omits_routine_changes = is_leader_busy() && !report.is_heartbeat();
-  auto replicas = reporter_.collect_changes(now, report.is_heartbeat());
+  is_path_stalled_ = runtime_.is_retransmitting(connection_id_);
+  auto replicas = is_path_stalled_ ? ReplicaReporter::Reports()
+                                   : reporter_.collect_changes(now, report.is_heartbeat());
   send_reports(std::move(replicas), std::move(report));
 }
 
@@ -572,6 +575,7 @@ void RootSession::schedule_prompt_report(Duration delay) {
     const Time now = runtime_.get_time();
     reporter_.omits_routine_changes = is_leader_busy() && !is_full_scan_due_;
     send_reports(std::exchange(is_full_scan_due_, false) ? reporter_.collect_changes(now, false)
+                 : is_path_stalled_                      ? ReplicaReporter::Reports()
                                                          : reporter_.collect_watched_changes(now));
   });
 }
@@ -584,7 +588,7 @@ void RootSession::send_reports(ReplicaReporter::Reports replicas, control::NodeR
   if (is_due) {
     reporter_.collect_forced(runtime_.get_time(), replicas);
   }
-  if (reporter_.has_watched_replicas() && !timers_.is_pending(prompt_timer_)) {
+  if (reporter_.has_watched_replicas() && !is_path_stalled_ && !timers_.is_pending(prompt_timer_)) {
     schedule_prompt_report(ControlTuning::kWatchInterval);
   }
   if (!is_due) {

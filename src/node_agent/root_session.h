@@ -139,6 +139,9 @@ class RootSession final : private ConnectionHandler {
   std::uint64_t refresh_id_ = 0;
   bool is_report_due_ = false;
   bool has_failed_creation_ = false;
+  // At the last scan, TCP was retransmitting. The changes of replicas then wait here, where a later
+  // state replaces an earlier one, and not in the socket.
+  bool is_path_stalled_ = false;
   bool is_full_scan_due_ = false;
   std::uint64_t pending_upgrade_id_ = 0;
   std::string logged_warning_;  // Since the last accepted session.

@@ -44,6 +44,38 @@ TEST(VolumeReport, IsNotUnavailableWhileANewRootLeaderAwaitsTheInventories) {
   EXPECT_TRUE(scenario.check_load());
 }
 
+TEST(VolumeReport, WaitsOnItsNodeWhileTheSessionIsRetransmitting) {
+  RootScenario scenario({.node_count = 3});
+  const VolumeId volume_id = scenario.create_volume("volume", kMiB, "node-1").value().volume_id;
+  ASSERT_TRUE(scenario.wait_until_settled());
+  SimulatedNode& node = scenario.cluster.get_leader(volume_id);
+  const SimulatedNode& root_leader = scenario.cluster.get_leader(scenario.get_root_id());
+  ASSERT_NE(&node, &root_leader);
+  std::vector<std::uint64_t> reported_terms;
+  scenario.filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
+    for (const control::ReplicaReport& replica : envelope.report().replicas()) {
+      if (&source == &node && VolumeId{replica.volume_id()} == volume_id) {
+        reported_terms.push_back(replica.raft_term());
+      }
+    }
+    return FrameAction::kDeliver;
+  });
+  scenario.network.block_link(node, root_leader);
+  scenario.cluster.advance_time(1300ms);
+  reported_terms.clear();
+
+  node.call_data_plane(
+      [&](DataPlane& data_plane) { data_plane.transfer_leadership(volume_id, kNoReplica); });
+  scenario.cluster.advance_time(400ms);
+
+  ASSERT_EQ(scenario.cluster.get_raft_term(volume_id), RaftTerm{2});
+  EXPECT_THAT(reported_terms, testing::IsEmpty());
+  scenario.network.heal_partitions();
+  EXPECT_TRUE(scenario.cluster.poll_until([&] { return !reported_terms.empty(); }, 1s));
+  EXPECT_THAT(reported_terms, testing::Each(2));
+  scenario.network.set_frame_filter({});
+}
+
 TEST(VolumeReport, CountsNoLayerOfANamedCloneAsACache) {
   TenantScenario scenario({.node_count = 3});
   const auto get_cache_bytes = [&] { return scenario.get_tenant("default").cache_bytes(); };
