@@ -39,7 +39,15 @@ Longer timeouts would break the bound of 3 s for a broken path. But the two case
 That misses a path which drops only the large packets of a reply, so the link also pings its control connection. A middlebox that acknowledges and then drops looks like a stalled daemon, which is why the probes are postponed and not omitted.
 
 On a capped link, the probes moved writers to a proxy and back although their control connections got answers, and each move restarted a large write. Such an answer now ends the search if the probes would be unpadded.
-Attachments then expired on 2 of 36 seeds of `CappedLink.*/2`, against 5 of 24 without that rule and 3 of 24 before any of these changes (simulated).
+That did not fix `CappedLink.*/2`, in which a write times out on about one seed in eight, with or without any of these changes. In the two traces that were read, one large segment was dropped again and again for 7 s, while the leader answered on the control connection.
+
+| Simulated | Seeds with an error |
+|---|---|
+| Before these changes | 3 of 24 |
+| With them, but without that rule | 5 of 24 |
+| With that rule, in three versions of the surrounding code | 2 of 36, 2 of 36, 5 of 40 |
+| **Also no probes of followers while the leader answers, and no search after 2 s on a saturated link** | 5 of 40. Kept, since it sends less. The default seed passes with it, which is chance |
+| Also replace a silent connection after 2 s instead of 4 s if the control connection answers | 6 of 40. Not kept |
 
 The simulator had no acknowledgements, so a cut of the reverse direction did not show as a retransmission. It does now. It also reported each accepted connection as still connecting.
 

@@ -9,7 +9,8 @@ namespace {
 
 // Of the target's silence after a probe. With kStallTime, it ends before the earliest election.
 constexpr Duration kSearchDelay = 500ms;
-// A deposed leader that keeps restarting never steps down, and still answers as the leader.
+// A deposed leader that keeps restarting never steps down, and still answers as the leader. This
+// does not apply while the client's own link is saturated, which explains the stall.
 constexpr Duration kMaxStallTimeWithoutSearch = 2s;
 
 Time get_probe_send_time(const ClientResponse& response) {
@@ -52,7 +53,8 @@ void TargetTracker::start_search() {
 bool TargetTracker::is_searching() const {
   const Member* target = find_target();
   return has_started_search_ || route_.is_layer() || target == nullptr ||
-         clock_.get_stall_time(dispatcher_.get_running_time()) >= kMaxStallTimeWithoutSearch ||
+         (clock_.get_stall_time(dispatcher_.get_running_time()) >= kMaxStallTimeWithoutSearch &&
+          !dispatcher_.get_flow().is_saturated()) ||
          dispatcher_.get_links().is_refused(target->incarnation);
 }
 
@@ -77,8 +79,7 @@ void TargetTracker::send_due_probes(Duration write_wait_time) {
     search_time_ = std::min(search_time_, dispatcher_.get_running_time() + kSearchDelay);
   }
   for (const Member& member : route_.configuration.get_members()) {
-    if (probes_all_members || member.replica_id == target_id_ ||
-        dispatcher_.get_links().find_connection(member.incarnation) != kNoConnection) {
+    if (probes_all_members || member.replica_id == target_id_) {
       send_probe(member, write_wait_time);
     }
   }

@@ -1,7 +1,7 @@
 // Finds the replica to which a channel sends its calls: it probes the members for their leader, and
 // decides when to retry and when to ask the root group for the route.
 //
-// A slow or restarting target delays all its clients at once. So a probe opens a link only to the
+// A slow or restarting target delays all its clients at once. So a probe goes only to the
 // target, until that denies being the leader or has been silent for long enough to be replaced.
 // Only then does the search start, which uses all members and the root group.
 #pragma once
