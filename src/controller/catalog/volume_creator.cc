@@ -66,16 +66,19 @@ Result<void> check_new_volume(ClusterState& state, const control::CreateVolumeRe
   return check_root_space(state, "volumes");
 }
 
-// Of several nodes on the client's machine, returns the least reserved.
-Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& request) {
+// Of several nodes on the client's machine, returns the least reserved one that placements do not
+// avoid. A busy root leader's node is otherwise the emptiest.
+Node* find_near_node(ClusterState& state, const control::CreateVolumeRequest& request, Time now) {
   if (!request.near_node().empty()) {
     return state.find_node_by_name(request.near_node());
   }
+  const auto get_rank = [now](const Node* node) {
+    return std::pair(now < node->slow_end_time, node->reserved_bytes);
+  };
   Node* near_node = nullptr;
   for (const std::string& encoded_address : request.near_addresses()) {
     for (Node* node : state.find_nodes_by_ip(decode_record<Address>(encoded_address).ip)) {
-      if (node->is_available() &&
-          (near_node == nullptr || node->reserved_bytes < near_node->reserved_bytes)) {
+      if (node->is_available() && (near_node == nullptr || get_rank(node) < get_rank(near_node))) {
         near_node = node;
       }
     }
@@ -227,7 +230,7 @@ PlacementRequest VolumeCreator::make_placement_request(
   PlacementRequest placement =
       context_.make_placement_request(decode_record<VolumeParameters>(request.parameters()));
   placement.node_count = kReplicaCount;
-  if (Node* node = find_near_node(state_, request);
+  if (Node* node = find_near_node(state_, request, placement.now);
       node && placement.now >= node->backlog_end_time) {
     placement.near_node = node;
   }
@@ -382,8 +385,8 @@ void VolumeCreator::add_plan(Creation& creation, const std::vector<Node*>& nodes
 
   // The first replica leads term 1.
   std::vector<Node*> ordered_nodes = nodes;
-  const Node* near_node = find_near_node(state_, request);
   const Time now = context_.runtime.get_time();
+  const Node* near_node = find_near_node(state_, request, now);
   std::ranges::sort(ordered_nodes, {}, [&](const Node* node) {
     return std::tuple(now < node->backlog_end_time, node != near_node, node->leader_count);
   });
