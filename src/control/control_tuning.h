@@ -179,6 +179,7 @@ struct ControlTuning {
   static constexpr Duration kMinBusyInputInterval = 3ms;
   static constexpr Duration kMaxBusyInputInterval = 10ms;
   static constexpr std::uint32_t kFullLoadAnswersPerSecond = 3000;
+  static constexpr int kInputIntervalsPerEntry = 3;  // At most, while the leader has no pause.
   // From this size on, placements avoid a busy leader's node, which is under 1% of the cluster.
   static constexpr std::size_t kMinLargeClusterNodeCount = 128;
   // These bound the commands, reports and log entries that are on their way. The minimum suits a

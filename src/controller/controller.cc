@@ -150,16 +150,29 @@ Time Controller::poll() {
   };
   reconcile_volumes(WorkClass::kForeground);
   // A job's deletion precedes the reconciler's, which its report of the retirement would cause.
-  start_queued_requests(volume_requests_);
+  const bool has_due_requests = start_queued_requests(volume_requests_);
   reconcile_volumes(WorkClass::kBulk);
   start_queued_requests(listing_requests_);
   parts_->refresher.run_ready_functions(context_.runtime.get_time() + ControlTuning::kTimeSlice);
   parts_->lease.update_grantors();
-  store_.flush();
-  if (state_.has_dirty_volumes()) {
-    context_.runtime.request_poll();
-  }
+  flush_changes(/*has_due_work=*/has_due_requests || state_.has_dirty_volumes() ||
+                state_.has_changed_volumes());
   return context_.runtime.get_time() + Membership::kMaxClockStep / 2;
+}
+
+// Each log entry costs packets to the voters, and its commit one to each relay. So the time slices
+// of a busy leader share an entry while they follow each other without a pause.
+void Controller::flush_changes(bool has_due_work) {
+  const Time now = context_.runtime.get_time();
+  if (has_due_work) {
+    context_.runtime.request_poll();
+    batch_start_time_ = std::min(batch_start_time_, now);
+    if (now - batch_start_time_ < ControlTuning::kInputIntervalsPerEntry * input_interval_) {
+      return;
+    }
+  }
+  batch_start_time_ = kNever;
+  store_.flush();
 }
 
 // Each replica here costs as much as the root's part of ten jobs. A small cluster would fill
@@ -341,7 +354,7 @@ void Controller::handle_close(ConnectionId connection_id) {
   parts_->membership.handle_close(connection_id);
 }
 
-void Controller::start_queued_requests(RequestQueue& queue) {
+bool Controller::start_queued_requests(RequestQueue& queue) {
   // While the reconciler is behind, one request per poll lets it catch up.
   const Time deadline =
       context_.runtime.get_time() +
@@ -350,9 +363,10 @@ void Controller::start_queued_requests(RequestQueue& queue) {
     start_attempt(*entry);
     if (context_.runtime.get_time() >= deadline) {
       context_.runtime.request_poll();
-      break;
+      return true;
     }
   }
+  return false;
 }
 
 // The waiting requests of a direct client end with its connection. This leader does not see a

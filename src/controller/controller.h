@@ -74,6 +74,7 @@ class Controller {
 
   void load_next_records();
   void handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope);
+  void flush_changes(bool has_due_work);
   void adapt_to_load();
   std::vector<Node*> find_own_nodes();
   void transfer_volume_leaderships();
@@ -86,7 +87,8 @@ class Controller {
   void delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id);
   void refuse_attempt(const RequestOrigin& origin);
   void defer_attempt(const RequestOrigin& origin);
-  void start_queued_requests(RequestQueue& queue);
+  // Returns whether it has stopped at the end of its time slice.
+  bool start_queued_requests(RequestQueue& queue);
   [[nodiscard]] bool may_start_attempt(const RequestQueue::Entry& entry);
   void start_attempt(const RequestQueue::Entry& entry);
   void start_request(const RequestOrigin& origin, const control::Request& request);
@@ -152,6 +154,7 @@ class Controller {
   Time next_transfer_time_{};
   Time next_avoidance_time_{};
   Duration input_interval_{};
+  Time batch_start_time_ = kNever;  // Of the first poll that has not flushed its changes.
   LeadershipId leadership_id_;
   control::ClusterView initial_view_;
   ViewObserver view_observer_;

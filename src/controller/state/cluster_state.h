@@ -218,6 +218,7 @@ class ClusterState {
   // mark_dirty() includes that call.
   void watch_volume(VolumeId volume_id);
   void notify_watchers(Volume& volume);
+  [[nodiscard]] bool has_changed_volumes() const { return !changed_volume_ids_.empty(); }
   std::vector<VolumeId> take_changed_volume_ids() { return std::exchange(changed_volume_ids_, {}); }
 
   // Returns what a replica of the root group takes from its node's capacity.

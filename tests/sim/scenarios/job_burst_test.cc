@@ -161,7 +161,7 @@ class JobBurst : public testing::TestWithParam<BurstFault>, protected JobStarts 
 TEST_P(JobBurst, FailsNoJob) {
   const std::size_t job_count =
       std::max<std::size_t>(kBurstJobsPerNode * cluster.get_nodes().size(), 3000);
-  set_voter_cpu_costs(std::max(90'000.0 / static_cast<double>(job_count), 1.0));
+  set_voter_cpu_costs(std::max(135'000.0 / static_cast<double>(job_count), 1.0));
   start_jobs(job_count);
   cluster.advance_time(5s);
 
