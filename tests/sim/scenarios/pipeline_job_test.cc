@@ -200,6 +200,7 @@ TEST_F(PipelineJobs, CostABusyLeaderFewCommands) {
 TEST_F(RootTest, DeletionsThatWaitForSlowNodesLeaveTheWindow) {
   constexpr std::size_t kDeletionCount = ControlTuning::kMinVolumeRequestWindow + 8;
   std::vector<VolumeId> volume_ids;
+  volume_ids.reserve(kDeletionCount);
   for (std::size_t index = 0; index < kDeletionCount; ++index) {
     volume_ids.push_back(
         create_volume(fmt::format("volume-{}", index), kPageSize).value().volume_id);
@@ -210,6 +211,7 @@ TEST_F(RootTest, DeletionsThatWaitForSlowNodesLeaveTheWindow) {
   SimulatedClient& client =
       cluster.add_client({.colocated_node = &cluster.get_leader(get_root_id())});
   std::vector<PendingResult<void>> deletions;
+  deletions.reserve(kDeletionCount);
   for (const VolumeId volume_id : volume_ids) {
     deletions.push_back(client.call_root(&RootClient::delete_volume_by_id, volume_id));
   }
