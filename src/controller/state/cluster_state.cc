@@ -115,7 +115,8 @@ bool ClusterState::load_next_records() {
     update_named_clone_flags(std::vector(pinned_ids.begin(), pinned_ids.end()));
     for (const auto& [layer_id, clone_ids] : clone_ids_by_layer_) {
       for (const VolumeId clone_id : clone_ids) {
-        if (Volume& clone = volumes_.at(clone_id); clone.get_layer_ids().back() == layer_id) {
+        Volume& clone = volumes_.at(clone_id);
+        if (const LayerIdList ids = clone.get_layer_ids(); !ids.empty() && ids.back() == layer_id) {
           index_version(clone, -1);
           index_version(clone, 1);
         }
