@@ -149,6 +149,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Overload of the root leader](design/root-overload.md)
 - [Gateways, and what a job costs the root leader](design/gateway.md)
 - [Relays for the sessions of a busy root leader](design/session-relays.md)
+- [The root leader's work for a job with a cache and an output](design/root-job-cost.md)
 - [Dormant groups](design/dormant-groups.md)
 - [A root failover in a large, busy fleet](design/root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](design/feature-level.md)
