@@ -116,7 +116,7 @@ bool ClusterState::load_next_records() {
     for (const auto& [layer_id, clone_ids] : clone_ids_by_layer_) {
       for (const VolumeId clone_id : clone_ids) {
         Volume& clone = volumes_.at(clone_id);
-        if (const LayerIdList ids = clone.get_layer_ids(); !ids.empty() && ids.back() == layer_id) {
+        if (VolumeId{*clone.lineage.layer_ids().rbegin()} == layer_id) {
           index_version(clone, -1);
           index_version(clone, 1);
         }
