@@ -1,7 +1,7 @@
 # The root leader's work for a job with a cache and an output
 
 **Problem.** In the [main job](../measurements/main-job.md), each of 30,000 jobs clones one of 16 cache keys, and publishes that key and an output. The root completed 285 jobs per second, at 3.0 ms of its leader's CPU time each.
-The target is 2,000 per second, and 0.25 ms on the development machine. **The CPU target is met there only by a saturated leader of a small cluster. At full size the leader is still the bottleneck, at about 800 jobs per second.**
+The target is 2,000 per second, and 0.25 ms on the development machine. **The CPU target is met there only by a saturated leader of a small cluster. In the last of the full-size runs below, the leader was still the bottleneck, at about 800 jobs per second.**
 
 ## Result
 
@@ -9,7 +9,9 @@ The target is 2,000 per second, and 0.25 ms on the development machine. **The CP
 |---|---|---|
 | `675029fd` | 109 s | 3.0 ms |
 | With A and B below | 71 s | 2.3 ms |
-| With A to E | 38 s | 1.33 ms |
+| With A and B, and [the fixes for a saturated leader](../../docs/design/gateway.md#a-saturated-leader) | 38 s | 1.33 ms |
+
+C to F came after those runs.
 
 The local figures are **scaled down**: 11 nodes in network namespaces with TLS, on 4 CPUs of a busy EPYC virtual machine. The leader has one of them and no other replica. A driver keeps 1,800 jobs open for 7 s,
 with the requests, attachments and seals of `run`, but no mount or write. `bench/job_starts.py --mode pipeline` has the same jobs in an open loop. The versions alternated, and each row includes those above it.
@@ -74,7 +76,7 @@ And on a machine with several nodes, a job's local replica avoids the busy leade
 
 ## What stands in the way
 
-The same work costs the leader about 0.2 ms here, and 1.33 ms beside 38 jobs on a nested virtual machine. Its caches are cold there, and each volume is visited in about ten different polls.
+With A and B, a job cost the leader about 0.3 ms here, and 1.33 ms beside 38 jobs on a nested virtual machine. Its caches are cold there, and each volume is visited in about ten different polls.
 The profile after E has no part above a quarter:
 
 | Part | Share |
@@ -87,5 +89,5 @@ The profile after E has no part above a quarter:
 | Sending in the kernel | 5% |
 
 A job still needs six creations, about five updates and three deletions, and a report for each. A node of a large fleet has nothing to batch, since it gets one of them every 30 ms.
-2,000 jobs per second on those machines need another factor of 2.7. That takes fewer replicas per job, such as one group for all its private volumes, or a volume's leader that passes commands on and merges the reports,
+2,000 jobs per second on those machines need a factor of 2.7 from 1.33 ms, of which C to F gained about 1.5 here. The rest takes fewer replicas per job, such as one group for all its private volumes, or a volume's leader that passes commands on and merges the reports,
 or a root leader whose machine runs no jobs. None of those was built.
