@@ -16,11 +16,14 @@ The limit is no connection at all: the writer's leader is on its machine, and se
 | A reader's first read went to the leader, even beside a local voter | It goes to that voter, whose node already has a connection to the leader |
 | Each of those links got a control connection after 0.25 s | Only a link that carries more than an attach or a probe gets one |
 
-| For each job, one run | Its connections: before, after | Their packets | All packets between machines |
-|---|---|---|---|
-| `pipeline` | 4.39, 0.16 | 88, 5 | 523, 441 |
-| `volume` | 6.85, 1.20 | 130, 25 | 633, 507 |
-| `check` | 2.83, 0.80 | 60, 18 | 173, 131 |
+| For each job, three alternating runs | Its connections before | After | Their packets before | After |
+|---|---|---|---|---|
+| `pipeline` | 4.39, 4.62, 4.51 | 0.16, 0.12, 0.17 | 88, 89, 88 | 5, 3, 5 |
+| `volume` | 6.85, 6.02, 5.84 | 1.20, 0.94, 1.16 | 130, 116, 112 | 25, 21, 25 |
+| `check` | 2.83, 2.79, 2.82 | 0.80, 0.82, 0.85 | 60, 59, 59 | 18, 19, 20 |
+
+The first run after has only these changes. All packets between machines fell in it from 523 to 441, from 633 to 507, and from 173 to 131. The other two runs have the other changes of that day too.
+The three changes were not measured one by one.
 
 Two tests failed without the early witnesses, and both showed a weakness that the witnesses had hidden. A node whose heap was full of other volumes' writes refused every read that needed a round, so each replica may now hold four.
 And a reader's channel learned of a new configuration only from its own reads, although its session's channel knew it, so it asked a removed replica and lost 0.2 s.
@@ -59,6 +62,19 @@ The simulator had no acknowledgements, so a cut of the reverse direction did not
 
 The packets include about 14 for each job and second that the daemons send without any fault.
 
+## A popular volume that is not sealed
+
+Each of its readers has a session with the leader, so it keeps a data connection and a control connection. These are two alternating runs with 96 readers.
+
+| Connections for each reader | Before | After |
+|---|---|---|
+| Attach, and read one file | 5.5, 5.5 | 1.8, 1.8 |
+| The leader's daemon is killed | 1.8, 1.8 | 1.9, 1.8 |
+| It pauses for 4 s | 5.5, 3.2 | 2.8, 2.8 |
+| The daemons' own in that pause | 2.0, 2.0 | 0.06, 0.02 |
+
+Sixteen kills of its leader stalled a writer on another machine for 11 to 24 ms before, and for 11 to 17 ms after.
+
 ## The second thread
 
 It started when the last confirmation was 3 s old, which says nothing about the main thread. The main thread now records each attempt. One that makes its attempts, but runs too rarely to complete a reconnection, is still covered after 6 s.
@@ -73,6 +89,8 @@ It started when the last confirmation was 3 s old, which says nothing about the 
 | **Four bytes of the Hello's nonce, read with `MSG_PEEK`** | Kept. Daemons of 0.4.0 take them for the nonce, and the proof covers them |
 
 The daemon accepted 64 connections in each turn, about as many as it completes, so a node would still have waited in the kernel's queue. It now accepts for a time slice.
+
+A simulated restart of a leader behind 150 handshakes of 20 ms caused no election even without this order, so that scenario was dropped. Only `AdmissionTest.NodePassesABacklogOfClientsKeyExchanges` shows the gain.
 
 In a lasting backlog, a queue with one timeout serves each handshake just before it expires. So a key exchange no longer starts in the last of its five seconds. This follows from the code, and was not measured.
 
@@ -99,5 +117,7 @@ Since a slow leader [hands over](../../docs/design/slow-nodes.md), the root chan
 
 - Behind a link that is already full, the root needs about 9 s to recover from a stall of many nodes.
 - A reader without a local voter opens one connection for its attach.
+- **Attaches at the replicas are bounded by their handshakes.** On 800 nodes, about 300 attaches per second drowned the replicas of the hottest sealed volume for 60 s, and 1,541 jobs got `no_quorum`. A client whose handshake waits for 0.7 s connects to the
+  other two members too, although only the leader then gets its attach. The readers of a volume that is not sealed have no way around that limit.
 - After a real election, each client of that volume connects to all its members.
 - A daemon also marks the connections that it opens as a client's proxy.

@@ -122,29 +122,6 @@ TEST_F(ConnectionCounts, IsolatedWriterAsksNoProxy) {
   EXPECT_OK(write.wait_for_result());
 }
 
-// Their handshakes take 3 s, and the clients reconnect before the followers do.
-TEST_F(ConnectionCounts, RestartedLeaderAcceptsItsFollowersBeforeWaitingClients) {
-  node_a.cpu_costs = {.handshake = 20ms};
-  for (SimulatedNode* node : {&node_b, &node_c}) {
-    node->pause_host();
-  }
-  node_a.stop_daemon();
-  std::vector<PendingResult<Attachment>> attaches;
-  while (attaches.size() < 150) {
-    attaches.push_back(cluster.add_client().start_attach(volume_id, /*is_writer=*/false));
-  }
-  cluster.advance_time(20ms);
-  for (SimulatedNode* node : {&node_b, &node_c}) {
-    node->resume_host();
-  }
-  node_a.start_daemon();
-
-  for (const PendingResult<Attachment>& attach : attaches) {
-    ASSERT_OK(attach.wait_for_result());
-  }
-  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
-}
-
 // A second client stands in for the thread of the standby.
 class StandbyRenewals : public ConnectionCounts {
  protected:
