@@ -164,8 +164,8 @@ struct ControlTuning {
   static constexpr Duration kRelayAcknowledgementDelay = 100ms;
   static constexpr Duration kRelayDeadlineResolution = 50ms;
   static constexpr Duration kRelayTimeout = 250ms;
-  // Replaces it at the nodes of a saturated leader, and at a leader that has unread input. Without
-  // its relays, that leader would have less time still. It is half of suspect_timeout.
+  // Replaces it while the leader is saturated, since without its relays that would have less time
+  // still. It is half of suspect_timeout.
   static constexpr Duration kSaturatedRelayTimeout = 1500ms;
   // A node's backoff grows by this with each failed relay, until one works for kStableRelayTime.
   static constexpr Duration kRelayBackoff = 1s;

@@ -135,6 +135,7 @@ Time Controller::poll() {
          .open_request_count = context_.open_requests.size()},
         context_.runtime.get_time());
   }
+  context_.streams.set_leader_saturated(context_.is_saturated());
   transfer_volume_leaderships();
   adapt_to_load();
   if (context_.serves_names()) {
@@ -361,7 +362,9 @@ bool Controller::start_queued_requests(RequestQueue& queue) {
       (state_.has_dirty_volumes(WorkClass::kForeground) ? 0s : ControlTuning::kTimeSlice);
   while (const std::optional<RequestQueue::Entry> entry = queue.take_request()) {
     start_attempt(*entry);
-    if (context_.runtime.get_time() >= deadline) {
+    // An expired attempt takes no space in the window. Their retries would all arrive at once.
+    const bool is_deferred = should_defer_attempt(*entry);
+    if (context_.runtime.get_time() >= deadline || is_deferred) {
       context_.runtime.request_poll();
       return true;
     }
@@ -380,10 +383,15 @@ bool Controller::may_start_attempt(const RequestQueue::Entry& entry) {
           forwarded_callers_.is_credential_valid(context_.get_principal(entry.origin).claims));
 }
 
+bool Controller::should_defer_attempt(const RequestQueue::Entry& entry) const {
+  return entry.origin.caller_id != 0 && context_.runtime.get_time() >= entry.admission.deadline &&
+         context_.is_saturated();
+}
+
 void Controller::start_attempt(const RequestQueue::Entry& entry) {
   if (may_start_attempt(entry)) {
     start_request(entry.origin, entry.request);
-  } else if (context_.runtime.get_time() >= entry.admission.deadline && context_.is_saturated()) {
+  } else if (should_defer_attempt(entry)) {
     defer_attempt(entry.origin);
   } else {
     refuse_attempt(entry.origin);

@@ -90,6 +90,7 @@ class Controller {
   // Returns whether it has stopped at the end of its time slice.
   bool start_queued_requests(RequestQueue& queue);
   [[nodiscard]] bool may_start_attempt(const RequestQueue::Entry& entry);
+  [[nodiscard]] bool should_defer_attempt(const RequestQueue::Entry& entry) const;
   void start_attempt(const RequestQueue::Entry& entry);
   void start_request(const RequestOrigin& origin, const control::Request& request);
 

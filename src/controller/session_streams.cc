@@ -82,8 +82,7 @@ void SessionStreams::handle_deadlines() {
   const Time now = runtime_.get_time();
   for (Session* session : std::exchange(sessions_with_deadlines_, {})) {
     session->has_deadline = false;
-    // The acknowledgement may be among that input.
-    session->stream.set_leader_saturated(runtime_.has_unread_control_input());
+    session->stream.set_leader_saturated(is_leader_saturated_);
     session->stream.handle_deadline(now);
     watch_deadline(*session);
   }

@@ -17,6 +17,8 @@ class SessionStreams {
  public:
   SessionStreams(Runtime& runtime, TimerQueue& timers) : runtime_(runtime), timers_(timers) {}
 
+  void set_leader_saturated(bool is_saturated) { is_leader_saturated_ = is_saturated; }
+
   // Takes an envelope that a holder of the cluster secret has sent on `connection_id`. Calls
   // `deliver` with each envelope that is now in order, and with the connection of its session.
   void receive_envelope(ConnectionId connection_id, control::Envelope& envelope,
@@ -50,6 +52,7 @@ class SessionStreams {
   // One timer serves all of them, so that their acknowledgements share a wake-up and a packet.
   std::vector<Session*> sessions_with_deadlines_;
   TimerId deadline_timer_;
+  bool is_leader_saturated_ = false;
 };
 
 }  // namespace ramvol

@@ -191,7 +191,9 @@ void LeaderChannel::handle_result(std::uint64_t operation_id, std::uint32_t atte
 
 void LeaderChannel::repeat_deferred_attempt(std::uint64_t operation_id, Operation& operation,
                                             const control::Response& deferral) {
-  operation.timeout_start_time = runtime_.get_time();
+  // The next attempt may wait as long again, and would be wasted if it expired in the leader's
+  // queue.
+  operation.timeout_start_time = runtime_.get_time() + timeout_;
   if (operation.receiver == leader_path_) {
     record_leader_answer(deferral);
     send_attempt(operation_id, operation);

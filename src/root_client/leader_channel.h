@@ -18,9 +18,9 @@ class LeaderChannel {
   // `request` may be executed more than once, so it must be idempotent, but no execution starts
   // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
-  // `start_time`, or after the latest notice of the leader's overload. It fails with kBusy if
-  // the optional is_cancelled() is true before an attempt, and no earlier one can have had an
-  // effect.
+  // `start_time`, or after the latest notice of the leader's overload. A deferral gives it twice
+  // that time. It fails with kBusy if the optional is_cancelled() is true before an attempt, and no
+  // earlier one can have had an effect.
   void send_request(control::Request request, Time start_time, Callback<control::Response> callback,
                     std::function<bool()> is_cancelled = {});
 
@@ -35,7 +35,7 @@ class LeaderChannel {
   struct Operation {
     control::Request request;
     Time start_time;
-    Time timeout_start_time;  // The start, or when a gateway has last deferred the request.
+    Time timeout_start_time;  // The start, or one timeout after the request was last deferred.
     Callback<control::Response> callback;
     std::function<bool()> is_cancelled;
     std::optional<Path> receiver;  // Of the latest attempt, until that one fails.

@@ -57,6 +57,50 @@ TEST_F(Gateways, AreTheOnlyNodesThatTheirClientsContact) {
   network.set_frame_filter({});
 }
 
+// Forwards creations until the gateway has no credit left, and drops the leader's answers to them.
+class GatewayWithoutCredit : public testing::Test, protected GatewayScenario {
+ protected:
+  GatewayWithoutCredit() : GatewayScenario({.node_count = 32}) {
+    volume_id = create_volume("volume").value().volume_id;
+    filter_control_messages([this](const Host& source, const Host&, const auto& envelope) {
+      if (&source == &gateway && envelope.request().has_create_volume()) {
+        forwarded_names.push_back(envelope.request().create_volume().label().name());
+      }
+      return &source == &leader && envelope.response().has_route() ? FrameAction::kDrop
+                                                                   : FrameAction::kDeliver;
+    });
+  }
+
+  void start_creations(const std::vector<std::string>& names) {
+    SimulatedClient& client = *add_local_client().client;
+    for (const std::string& name : names) {
+      std::ignore = client.call_root(&RootClient::create_volume, CreateVolumeOptions{name, {kMiB}});
+    }
+    cluster.advance_time(20ms);
+  }
+
+  void TearDown() override { network.set_frame_filter({}); }
+
+  VolumeId volume_id{};
+  std::vector<std::string> forwarded_names;
+};
+
+TEST_F(GatewayWithoutCredit, StillForwardsTheRestOfAJobsStartAndTheEndOfAJob) {
+  for (const std::string name : {"a", "b", "c"}) {
+    start_creations({name});
+  }
+  start_creations({"d1", "d2", "d3", "d4", "d5"});
+  start_creations({"e"});
+
+  const auto deletion =
+      add_local_client().client->call_root(&RootClient::delete_volume_by_id, volume_id);
+  cluster.advance_time(100ms);
+
+  EXPECT_THAT(forwarded_names, testing::ElementsAre("a", "b", "c", "d1", "d2", "d3", "d4"));
+  ASSERT_TRUE(deletion.is_ready());
+  EXPECT_OK(deletion.wait_for_result());
+}
+
 TEST_F(Gateways, GiveATokenOnlyItsOwnRights) {
   const VolumeId volume_id = create_volume("volume").value().volume_id;
   const Caller holder = add_local_token_holder("tenant");

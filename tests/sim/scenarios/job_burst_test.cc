@@ -81,6 +81,7 @@ class JobStarts : public RootScenario {
     return testing::AssertionSuccess();
   }
 
+  Duration call_timeout = RootClientOptions{}.operation_timeout;
   std::size_t started_count = 0;
   std::size_t finished_count = 0;
   Duration longest_start{};
@@ -88,8 +89,9 @@ class JobStarts : public RootScenario {
 
  private:
   void run_job(SimulatedClient& machine, std::size_t index) {
-    const auto root =
-        roots_.emplace(roots_.end(), machine.get_runtime(), machine.get_options().root_client);
+    RootClientOptions options = machine.get_options().root_client;
+    options.operation_timeout = call_timeout;
+    const auto root = roots_.emplace(roots_.end(), machine.get_runtime(), options);
     const auto finish_job = [this, &machine, root](const auto& result) {
       if (!result) {
         errors.push_back(format_error(result.error()));
@@ -130,6 +132,86 @@ TEST(RootOverload, KeepsItsThroughputWithGateways) {
 
   EXPECT_GT(measure_throughput(kGatewayFeatureLevel, 600), 0.9 * capacity);
   EXPECT_LT(measure_throughput(kGatewayFeatureLevel - 1, 150), capacity / 3);
+}
+
+// The burst keeps the leader saturated for longer than a call's timeout.
+class SaturatedRoot : public testing::Test, protected JobStarts {
+ protected:
+  void start_burst(double cost_factor = 15) {
+    set_voter_cpu_costs(cost_factor);
+    start_jobs(6000);
+    cluster.advance_time(4s);
+    filter_control_messages(
+        [this](const Host& source, const Host& destination, const control::Envelope& envelope) {
+          if (&source == &leader || &destination == &leader) {
+            count_envelope(envelope);
+          }
+          if (&destination == &leader && envelope.stream_path() == control::STREAM_RELAYED) {
+            relay = &source;
+          }
+          return FrameAction::kDeliver;
+        });
+  }
+
+  void count_envelope(const control::Envelope& envelope) {
+    notice_count += envelope.has_queue_notice() ? 1 : 0;
+    probe_count += envelope.request().has_probe() ? 1 : 0;
+    deferral_count += envelope.response().has_deferred() ? 1 : 0;
+    repeated_count += envelope.stream_path() == control::STREAM_REPEATED ? 1 : 0;
+  }
+
+  void TearDown() override { network.set_frame_filter({}); }
+
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  const Host* relay = nullptr;
+  std::size_t notice_count = 0;
+  std::size_t probe_count = 0;
+  std::size_t deferral_count = 0;
+  std::size_t repeated_count = 0;
+};
+
+TEST_F(SaturatedRoot, SendsNoNoticesAndKeepsItsRelaysThroughAStall) {
+  call_timeout = 3s;
+  start_burst();
+  cluster.advance_time(1s);
+  ASSERT_NE(relay, nullptr);
+
+  leader.pause_host();
+  cluster.advance_time(400ms);
+  leader.resume_host();
+  cluster.advance_time(3s);
+
+  EXPECT_EQ(notice_count, 0);
+  EXPECT_EQ(probe_count, 0);
+  EXPECT_EQ(repeated_count, 0);
+  EXPECT_TRUE(wait_for_jobs());
+  EXPECT_GT(longest_start, call_timeout);
+}
+
+TEST_F(SaturatedRoot, FailsNoJobIfARelayIsPaused) {
+  start_burst();
+  cluster.advance_time(1s);
+  const auto node = std::ranges::find_if(
+      cluster.get_nodes(), [this](const SimulatedNode& other) { return &other == relay; });
+  ASSERT_NE(node, cluster.get_nodes().end());
+
+  node->pause_host();
+  cluster.advance_time(3s);
+  node->resume_host();
+
+  EXPECT_GT(repeated_count, 0);
+  EXPECT_TRUE(wait_for_jobs());
+}
+
+TEST_F(SaturatedRoot, DefersExpiredAttemptsWithoutAProbe) {
+  call_timeout = 1500ms;
+  start_burst(/*cost_factor=*/25);
+
+  cluster.advance_time(4s);
+
+  EXPECT_GT(deferral_count, 0);
+  EXPECT_EQ(probe_count, 0);
+  EXPECT_TRUE(wait_for_jobs());
 }
 
 enum class BurstFault : std::uint8_t { kNone, kCrashDaemon, kKillAnchor, kPauseHost };
