@@ -104,6 +104,7 @@ class MountedVolumes {
   struct PendingVolume {
     Volume volume;
     std::shared_ptr<VolumeAttacher> attacher;  // Null until it is started. Refers to `volume`.
+    bool forbids_evictions = false;  // It is a clone that was requested beside earlier volumes.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -118,7 +119,7 @@ class MountedVolumes {
   // In volume_start.cc.
 
   static Volume make_volume(const MountRequest& request);
-  void find_route(Volume& volume, Callback<VolumeRoute> callback);
+  void find_route(PendingVolume& pending, Callback<VolumeRoute> callback);
   void start_attacher(PendingVolume& pending);
   // Starts each one that no earlier pending volume must precede.
   void start_independent_attachers();
@@ -134,7 +135,7 @@ class MountedVolumes {
   void cancel_attachers(bool awaits_creations);
   // Returns whether any clone after the first pending volume had been requested.
   bool delete_later_clones();
-  bool retry_without_later_clones();
+  bool retry_for_space();
   // Like accept_first_volume(), but cancels the attacher once is_cancelled() is true.
   Result<void> add_volume(const std::function<bool()>& is_cancelled);
   // Like add_volume(). Fails with kNoQuorum at the timeout of a cache that is not required.

@@ -12,16 +12,14 @@
 namespace ramvol {
 namespace {
 
-// Returns whether the volume of `earlier` must be attached before that of `later` is requested.
-// Two jobs must not each get one of the volumes that both write. And a job that waits for a volume
-// should then clone a recent version, and hold no space meanwhile.
+// Returns whether the volume of `earlier` must be attached before that of `later` is requested. A
+// job that is refused must leave no new named volume, and two jobs must not each get one of the
+// volumes that both write. A job that waits for a volume should then clone a recent version, and
+// hold no space meanwhile.
 bool must_precede(const MountRequest& earlier, const MountRequest& later) {
-  if (earlier.is_private()) {
-    return false;
-  }
-  const bool are_named_writers =
-      !earlier.is_read_only && !later.is_read_only && !later.is_private();
-  return earlier.busy_timeout > 0s || are_named_writers || earlier.volume_name == later.volume_name;
+  const bool is_named_writer = !later.is_private() && !later.is_read_only;
+  return is_named_writer || (!earlier.is_private() && (earlier.busy_timeout > 0s ||
+                                                       earlier.volume_name == later.volume_name));
 }
 
 }  // namespace
@@ -36,7 +34,8 @@ MountedVolumes::Volume MountedVolumes::make_volume(const MountRequest& request) 
   return volume;
 }
 
-void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) {
+void MountedVolumes::find_route(PendingVolume& pending, Callback<VolumeRoute> callback) {
+  Volume& volume = pending.volume;
   const MountRequest& request = volume.request;
   if (!request.creation || stack_->has_volume_token()) {
     stack_->find_route(request.volume_name, std::move(callback));
@@ -51,7 +50,8 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
       .near_addresses = net::list_interface_addresses(),
       .job_caches = job_caches_};
   if (volume.cache) {
-    volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
+    volume.cache->create_clone(stack_->get_root_client(), creation, pending.forbids_evictions,
+                               std::move(callback));
   } else if (volume.output) {
     volume.output->create_volume(stack_->get_root_client(), creation, std::move(callback));
   } else {
@@ -61,9 +61,10 @@ void MountedVolumes::find_route(Volume& volume, Callback<VolumeRoute> callback) 
 
 void MountedVolumes::start_attacher(PendingVolume& pending) {
   if (!pending.attacher) {
+    pending.forbids_evictions = pending.volume.cache && &pending != &pending_volumes_.front();
     pending.attacher = std::make_shared<VolumeAttacher>(
         *stack_, *renewal_thread_, pending.volume.request,
-        std::bind_front(&MountedVolumes::find_route, this, std::ref(pending.volume)));
+        std::bind_front(&MountedVolumes::find_route, this, std::ref(pending)));
     pending.attacher->start_attaching();
   }
 }
@@ -81,9 +82,9 @@ void MountedVolumes::start_independent_attachers() {
 
 // The error is that of the first output that has failed.
 Result<void> MountedVolumes::check_pending_outputs() const {
-  for (const auto& [volume, attacher] : pending_volumes_) {
-    if (attacher) {
-      RAMVOL_RETURN_IF_ERROR(volume.describe_result(attacher->get_result()));
+  for (const PendingVolume& pending : pending_volumes_) {
+    if (pending.attacher) {
+      RAMVOL_RETURN_IF_ERROR(pending.volume.describe_result(pending.attacher->get_result()));
     }
   }
   return {};
@@ -161,12 +162,13 @@ bool MountedVolumes::delete_later_clones() {
   return has_requested_clone;
 }
 
-// A later clone may have taken the space of the first volume. The job then requests one after the
-// other.
-bool MountedVolumes::retry_without_later_clones() {
+// A later clone may have taken the space of the first volume, or that is a clone which could not
+// evict yet. The job then requests one volume after the other.
+bool MountedVolumes::retry_for_space() {
   PendingVolume& pending = pending_volumes_.front();
   const Result<void>& result = pending.attacher->get_result();
-  if (result || result.error().code != ErrorCode::kNoSpace || !delete_later_clones()) {
+  if (result || result.error().code != ErrorCode::kNoSpace ||
+      (!delete_later_clones() && !pending.forbids_evictions)) {
     return false;
   }
   lacks_space_ = true;
@@ -179,7 +181,7 @@ Result<void> MountedVolumes::add_volume(const std::function<bool()>& is_cancelle
   const std::shared_ptr<VolumeAttacher>& attacher = pending_volumes_.front().attacher;
   do {
     serve_until([&] { return attacher->is_done() || is_cancelled(); });
-  } while (!is_cancelled() && retry_without_later_clones());
+  } while (!is_cancelled() && retry_for_space());
   attacher->cancel_attaching(/*awaits_creation=*/false);
   return accept_first_volume();
 }
@@ -324,9 +326,9 @@ Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requ
   const Time start_time = get_loop().get_time();
   Result<void> result = wait_for_directories(requests, is_cancelled);
   const Duration waited_time = get_loop().get_time() - start_time;
-  for (auto& [volume, attacher] : pending_volumes_) {
-    MountRequest& request = volume.request;
-    if (!attacher) {
+  for (PendingVolume& pending : pending_volumes_) {
+    MountRequest& request = pending.volume.request;
+    if (!pending.attacher) {
       request.busy_timeout -= std::min(request.busy_timeout, waited_time);
     }
     if (result && !is_cancelled() && request.outer_directory.empty()) {

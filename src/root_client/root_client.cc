@@ -374,6 +374,7 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
   create.mutable_source()->set_size_bytes(options.size_bytes);
   create.mutable_source()->set_job_kind(options.job_kind);
   create.mutable_source()->set_first_key(options.first_key);
+  create.mutable_source()->set_forbids_evictions(options.forbids_evictions);
   const Result<void> validation = validate_create_request(create);
   implementation_->call_leader(validation, std::move(request), convert_cache_clone,
                                std::move(callback));

@@ -74,6 +74,7 @@ struct CloneCacheOptions {
   control::CacheJobKind job_kind = control::JOB_UNKNOWN;
   std::string first_key;  // The key to publish. Empty: the first of `keys`.
   JobCacheKeys job_caches;
+  bool forbids_evictions = false;  // It fails with kNoSpace instead.
 };
 
 struct CreateOutputOptions {

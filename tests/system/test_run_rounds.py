@@ -59,11 +59,11 @@ def list_volume_names(cluster):
 def test_all_volumes_are_requested_before_the_first_one_exists(cluster):
     initial_byte_count = count_reserved_bytes(cluster)
     with cluster.pause_daemons(get_follower_names(cluster)[-1]):  # Each creation waits for it.
-        job = Job(cluster, "artifact", "--volume", f"named:{cluster.make_path('named')}")
+        job = Job(cluster, "artifact", "--cache", f"other:{cluster.make_path('other')}")
         wait_until(
             lambda: count_reserved_bytes(cluster) >= initial_byte_count + 9 * VOLUME_BYTES,
             "the root had placed three volumes")
-    assert job.finish() == (0, True, True)
+    assert job.finish() == (0, True, False, True)
 
 
 @pytest.mark.timed
@@ -91,7 +91,7 @@ def test_timeout_of_the_user_also_ends_while_the_root_answers(cluster):
 
 @pytest.mark.parametrize("options", [(), ("--rm",)])
 def test_cache_leaves_the_last_space_to_the_other_volumes(cluster, options):
-    """The volume of --rm is requested after the clone, and a second one after the first."""
+    """The named volumes are requested after the clone."""
     cluster.run("tenant", "create", "team", "--quota", "28MiB")
     volumes = [word for name in "ab" for word in ("--volume", f"{name}:{cluster.make_path(name)}")]
     job = Job(cluster.use_tenant("team"), "artifact", *options, *volumes)
@@ -103,6 +103,27 @@ def test_output_that_exists_leaves_no_clone(cluster):
     cluster.create_volume("artifact")
     assert Job(cluster).finish()[:2] == (EXIT_CODES["already_exists"], False)
     assert list_volume_names(cluster) == ["artifact"]
+
+
+@pytest.mark.parametrize("cause", ["already_exists", "not_found"])
+def test_refused_job_evicts_no_key_and_creates_no_volume(cluster, cause):
+    cluster.run("tenant", "create", "team", "--quota", "20MiB")
+    tenant, directory = cluster.use_tenant("team"), cluster.make_path("cache")
+    tenant.run("run", "--cache", f"other:{directory}:size=8MiB", "--",
+               "sh", "-c", "head -c 6M /dev/urandom > $0/file", directory)
+    tenant.run("volume", "create", "existing", "--size", "1MiB")
+    expected_names = list_volume_names(tenant)
+    options = ("--size", "1MiB", "--cache", f"deps:{directory}:size=16MiB")
+    first_mount = {"already_exists": ("--output", f"existing:{cluster.make_path('out')}"),
+                   "not_found": ("--volume", f"absent:{cluster.make_path('in')}:ro")}[cause]
+
+    result = tenant.run("run", *first_mount, "--volume", f"work:{cluster.make_path('work')}",
+                        *options, "--", "true", check=False)
+
+    assert result.returncode == EXIT_CODES[cause]
+    assert list_volume_names(tenant) == expected_names
+    result = tenant.run("run", "--output", f"new:{cluster.make_path('out')}", *options, "--", "true")
+    assert (result.stderr, tenant.run_json("cache", "list")) == (b"", [])
 
 
 def test_output_that_has_lost_its_name_publishes_no_cache(cluster):
