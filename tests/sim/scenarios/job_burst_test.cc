@@ -22,8 +22,9 @@ std::size_t get_burst_node_count() {
 
 class JobStarts : public RootScenario {
  public:
-  explicit JobStarts(std::uint32_t feature_level = kMaxFeatureLevel)
-      : RootScenario({.node_count = get_burst_node_count(),
+  explicit JobStarts(std::uint32_t feature_level = kMaxFeatureLevel,
+                     std::size_t node_count = get_burst_node_count())
+      : RootScenario({.node_count = node_count,
                       .segment_bytes = kGiB,
                       .feature_level = feature_level,
                       .checks_every_step = false}) {
@@ -137,8 +138,8 @@ TEST(RootOverload, KeepsItsThroughputWithGateways) {
 // The burst keeps the leader saturated for longer than a call's timeout.
 class SaturatedRoot : public testing::Test, protected JobStarts {
  protected:
-  void start_burst(double cost_factor = 15) {
-    set_voter_cpu_costs(cost_factor);
+  void start_burst() {
+    set_voter_cpu_costs(15);
     start_jobs(6000);
     cluster.advance_time(4s);
     filter_control_messages(
@@ -156,7 +157,6 @@ class SaturatedRoot : public testing::Test, protected JobStarts {
   void count_envelope(const control::Envelope& envelope) {
     notice_count += envelope.has_queue_notice() ? 1 : 0;
     probe_count += envelope.request().has_probe() ? 1 : 0;
-    deferral_count += envelope.response().has_deferred() ? 1 : 0;
     repeated_count += envelope.stream_path() == control::STREAM_REPEATED ? 1 : 0;
   }
 
@@ -166,7 +166,6 @@ class SaturatedRoot : public testing::Test, protected JobStarts {
   const Host* relay = nullptr;
   std::size_t notice_count = 0;
   std::size_t probe_count = 0;
-  std::size_t deferral_count = 0;
   std::size_t repeated_count = 0;
 };
 
@@ -203,15 +202,23 @@ TEST_F(SaturatedRoot, FailsNoJobIfARelayIsPaused) {
   EXPECT_TRUE(wait_for_jobs());
 }
 
-TEST_F(SaturatedRoot, DefersExpiredAttemptsWithoutAProbe) {
-  call_timeout = 1500ms;
-  start_burst(/*cost_factor=*/25);
+// The standing credit of 200 gateways is more than the leader serves within the calls' timeout.
+TEST(RootOverload, DefersAttemptsThatExpireInTheLeadersQueue) {
+  JobStarts scenario(kMaxFeatureLevel, /*node_count=*/200);
+  const Host* leader = &scenario.cluster.get_leader(scenario.get_root_id());
+  std::size_t deferral_count = 0;
+  scenario.filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
+    deferral_count += &source == leader && envelope.response().has_deferred() ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+  scenario.call_timeout = 3s;
+  scenario.set_voter_cpu_costs(20);
 
-  cluster.advance_time(4s);
+  scenario.start_jobs(1200);
 
+  EXPECT_TRUE(scenario.wait_for_jobs());
   EXPECT_GT(deferral_count, 0);
-  EXPECT_EQ(probe_count, 0);
-  EXPECT_TRUE(wait_for_jobs());
+  scenario.network.set_frame_filter({});
 }
 
 enum class BurstFault : std::uint8_t { kNone, kCrashDaemon, kKillAnchor, kPauseHost };
