@@ -16,7 +16,7 @@ bool is_publication_refused(const Error& publication_error) {
 }
 
 void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
-                            bool forbids_evictions, Callback<VolumeRoute> callback) {
+                            Callback<VolumeRoute> callback) {
   const std::uint64_t size_bytes = creation.parameters.size_bytes;
   clone_options_ = {
       .keys = request_.keys,
@@ -28,7 +28,7 @@ void JobCache::create_clone(RootClient& root_client, const CreateVolumeOptions& 
       .job_kind = request_.may_write_key ? control::JOB_PUBLISHING : control::JOB_NO_SAVE,
       .first_key = result_->key,
       .job_caches = creation.job_caches,
-      .forbids_evictions = forbids_evictions};
+      .forbids_evictions = creation.forbids_evictions};
   root_client.clone_cache(clone_options_, [result = result_, callback = std::move(callback)](
                                               const Result<CacheClone>& clone) {
     callback(clone.map([&](const CacheClone& value) {

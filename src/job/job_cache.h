@@ -50,7 +50,7 @@ class JobCache {
   // Clones the version of the first key that has a usable one, or else creates an empty volume.
   // Ignores the name in `creation`.
   void create_clone(RootClient& root_client, const CreateVolumeOptions& creation,
-                    bool forbids_evictions, Callback<VolumeRoute> callback);
+                    Callback<VolumeRoute> callback);
 
   // Returns whether a version was restored. If so, prints a warning with `mount_error`, and the
   // next clone comes from another key.

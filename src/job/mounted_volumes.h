@@ -104,7 +104,7 @@ class MountedVolumes {
   struct PendingVolume {
     Volume volume;
     std::shared_ptr<VolumeAttacher> attacher;  // Null until it is started. Refers to `volume`.
-    bool forbids_evictions = false;  // It is a clone that was requested beside earlier volumes.
+    bool forbids_evictions = false;            // Other volumes are requested beside it.
   };
 
   Result<void> receive_signals(SignalHandler signal_handler);
@@ -123,7 +123,7 @@ class MountedVolumes {
   void start_attacher(PendingVolume& pending);
   // Starts each one that no earlier pending volume must precede.
   void start_independent_attachers();
-  [[nodiscard]] Result<void> check_pending_outputs() const;
+  Result<void> check_pending_outputs();
   Result<void> wait_for_directories(const std::vector<MountRequest>& requests,
                                     const std::function<bool()>& is_cancelled);
   // Waits until its attacher is done.
@@ -133,9 +133,10 @@ class MountedVolumes {
   Result<void> accept_first_volume();
   // The same for all pending volumes, so that unmount_all() releases them.
   void cancel_attachers(bool awaits_creations);
-  // Returns whether any clone after the first pending volume had been requested.
-  bool delete_later_clones();
-  bool retry_for_space();
+  // Of the pending volumes after the first. They can then be requested again.
+  void delete_later_clones();
+  // Returns whether it has repeated the request.
+  bool retry_for_space(PendingVolume& pending);
   // Like accept_first_volume(), but cancels the attacher once is_cancelled() is true.
   Result<void> add_volume(const std::function<bool()>& is_cancelled);
   // Like add_volume(). Fails with kNoQuorum at the timeout of a cache that is not required.

@@ -16,7 +16,8 @@ void NamedOutput::create_volume(RootClient& root_client, const CreateVolumeOptio
        .replaces_existing = request_.replaces_existing,
        .near_node = creation.near_node,
        .near_addresses = creation.near_addresses,
-       .job_caches = creation.job_caches},
+       .job_caches = creation.job_caches,
+       .forbids_evictions = creation.forbids_evictions},
       [callback = std::move(callback)](Result<VolumeRoute> route) {
         // Only the job can publish the volume that an unanswered creation may have left.
         if (!route && route.error().code == ErrorCode::kUnknownOutcome) {

@@ -48,10 +48,10 @@ void MountedVolumes::find_route(PendingVolume& pending, Callback<VolumeRoute> ca
       .near_node = options.near_node,
       .accepts_existing = true,
       .near_addresses = net::list_interface_addresses(),
-      .job_caches = job_caches_};
+      .job_caches = job_caches_,
+      .forbids_evictions = pending.forbids_evictions};
   if (volume.cache) {
-    volume.cache->create_clone(stack_->get_root_client(), creation, pending.forbids_evictions,
-                               std::move(callback));
+    volume.cache->create_clone(stack_->get_root_client(), creation, std::move(callback));
   } else if (volume.output) {
     volume.output->create_volume(stack_->get_root_client(), creation, std::move(callback));
   } else {
@@ -61,7 +61,10 @@ void MountedVolumes::find_route(PendingVolume& pending, Callback<VolumeRoute> ca
 
 void MountedVolumes::start_attacher(PendingVolume& pending) {
   if (!pending.attacher) {
-    pending.forbids_evictions = pending.volume.cache && &pending != &pending_volumes_.front();
+    const bool has_later_clone =
+        pending_volumes_.size() > 1 && pending_volumes_.back().volume.cache;
+    pending.forbids_evictions =
+        !lacks_space_ && (&pending != &pending_volumes_.front() || has_later_clone);
     pending.attacher = std::make_shared<VolumeAttacher>(
         *stack_, *renewal_thread_, pending.volume.request,
         std::bind_front(&MountedVolumes::find_route, this, std::ref(pending)));
@@ -81,9 +84,9 @@ void MountedVolumes::start_independent_attachers() {
 }
 
 // The error is that of the first output that has failed.
-Result<void> MountedVolumes::check_pending_outputs() const {
-  for (const PendingVolume& pending : pending_volumes_) {
-    if (pending.attacher) {
+Result<void> MountedVolumes::check_pending_outputs() {
+  for (PendingVolume& pending : pending_volumes_) {
+    if (pending.attacher && !retry_for_space(pending)) {
       RAMVOL_RETURN_IF_ERROR(pending.volume.describe_result(pending.attacher->get_result()));
     }
   }
@@ -144,13 +147,11 @@ void MountedVolumes::cancel_attachers(bool awaits_creations) {
   }
 }
 
-bool MountedVolumes::delete_later_clones() {
-  bool has_requested_clone = false;
+void MountedVolumes::delete_later_clones() {
   for (PendingVolume& pending : pending_volumes_ | std::views::drop(1)) {
     if (!pending.volume.cache || !pending.attacher) {
       continue;
     }
-    has_requested_clone = true;
     pending.attacher->cancel_attaching(/*awaits_creation=*/true);
     Volume clone = take_volume(pending);
     if (clone.attachment) {
@@ -159,19 +160,17 @@ bool MountedVolumes::delete_later_clones() {
     pending = {make_volume(clone.request)};
   }
   wait_for_calls();
-  return has_requested_clone;
 }
 
-// A later clone may have taken the space of the first volume, or that is a clone which could not
-// evict yet. The job then requests one volume after the other.
-bool MountedVolumes::retry_for_space() {
-  PendingVolume& pending = pending_volumes_.front();
+// `pending` was not allowed to evict, and a later clone may have taken its space. The job then
+// requests one volume after the other.
+bool MountedVolumes::retry_for_space(PendingVolume& pending) {
   const Result<void>& result = pending.attacher->get_result();
-  if (result || result.error().code != ErrorCode::kNoSpace ||
-      (!delete_later_clones() && !pending.forbids_evictions)) {
+  if (result || result.error().code != ErrorCode::kNoSpace || !pending.forbids_evictions) {
     return false;
   }
   lacks_space_ = true;
+  delete_later_clones();
   pending.attacher.reset();
   start_attacher(pending);
   return true;
@@ -181,7 +180,7 @@ Result<void> MountedVolumes::add_volume(const std::function<bool()>& is_cancelle
   const std::shared_ptr<VolumeAttacher>& attacher = pending_volumes_.front().attacher;
   do {
     serve_until([&] { return attacher->is_done() || is_cancelled(); });
-  } while (!is_cancelled() && retry_for_space());
+  } while (!is_cancelled() && retry_for_space(pending_volumes_.front()));
   attacher->cancel_attaching(/*awaits_creation=*/false);
   return accept_first_volume();
 }
@@ -318,8 +317,10 @@ Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requ
     }
   }
   for (const MountRequest& request : requests) {
-    PendingVolume& pending = pending_volumes_.emplace_back(make_volume(request));
-    if (request.output && !is_cancelled()) {
+    pending_volumes_.push_back({make_volume(request)});
+  }
+  for (PendingVolume& pending : pending_volumes_) {
+    if (pending.volume.output && !is_cancelled()) {
       start_attacher(pending);
     }
   }

@@ -193,6 +193,7 @@ class RootClient::Implementation {
       create.add_near_addresses(encode_record(address));
     }
     create.set_accepts_existing(options.accepts_existing);
+    create.set_forbids_evictions(options.forbids_evictions);
     int key_count = 0;
     for (const std::vector<std::string>& keys : options.job_caches) {
       key_count += static_cast<int>(keys.size());
@@ -367,14 +368,14 @@ void RootClient::request_cache_clone(const CloneCacheOptions& options,
                           options.ttl},
            .near_node = options.near_node,
            .near_addresses = options.near_addresses,
-           .job_caches = options.job_caches});
+           .job_caches = options.job_caches,
+           .forbids_evictions = options.forbids_evictions});
   // The random name identifies this request, also to a root that has lost its request key.
   create.set_accepts_existing(true);
   create.mutable_source()->mutable_cache_keys()->Add(options.keys.begin(), options.keys.end());
   create.mutable_source()->set_size_bytes(options.size_bytes);
   create.mutable_source()->set_job_kind(options.job_kind);
   create.mutable_source()->set_first_key(options.first_key);
-  create.mutable_source()->set_forbids_evictions(options.forbids_evictions);
   const Result<void> validation = validate_create_request(create);
   implementation_->call_leader(validation, std::move(request), convert_cache_clone,
                                std::move(callback));
@@ -413,7 +414,8 @@ void RootClient::request_output(const CreateOutputOptions& options,
            .parameters = options.parameters,
            .near_node = options.near_node,
            .near_addresses = options.near_addresses,
-           .job_caches = options.job_caches});
+           .job_caches = options.job_caches,
+           .forbids_evictions = options.forbids_evictions});
   create.mutable_label()->set_output_name(options.name);
   create.set_replaces_output(options.replaces_existing);
   const Result<void> validation =

@@ -62,6 +62,7 @@ struct CreateVolumeOptions {
   std::string parent_name;
   std::vector<VolumeId> layer_ids;  // Instead of a parent, for the target of a salvage.
   JobCacheKeys job_caches;
+  bool forbids_evictions = false;  // It fails with kNoSpace instead.
 };
 
 struct CloneCacheOptions {
@@ -85,6 +86,7 @@ struct CreateOutputOptions {
   std::string near_node;
   std::vector<Address> near_addresses;
   JobCacheKeys job_caches;
+  bool forbids_evictions = false;  // It fails with kNoSpace instead.
 };
 
 struct CacheClone {

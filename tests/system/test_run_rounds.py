@@ -126,6 +126,20 @@ def test_refused_job_evicts_no_key_and_creates_no_volume(cluster, cause):
     assert (result.stderr, tenant.run_json("cache", "list")) == (b"", [])
 
 
+def test_volume_evicts_no_key_for_the_space_of_a_later_clone(cluster):
+    cluster.run("tenant", "create", "team", "--quota", "20MiB")
+    tenant, directory = cluster.use_tenant("team"), cluster.make_path("cache")
+    tenant.run("run", "--cache", f"other:{directory}:size=8MiB", "--",
+               "sh", "-c", "head -c 4M /dev/urandom > $0/file", directory)
+
+    # The clone is requested first, because --rm needs a check of the feature level.
+    result = tenant.run("run", "--rm", "--volume", f"work:{cluster.make_path('work')}:size=12MiB",
+                        "--cache", f"deps,other:{directory}:size=12MiB,no-save", "--", "true")
+
+    assert b"key=deps is an empty local directory" in result.stderr
+    assert [entry["key"] for entry in tenant.run_json("cache", "list")] == ["other"]
+
+
 def test_output_that_has_lost_its_name_publishes_no_cache(cluster):
     job = Job(cluster).wait_for_start()
     cluster.create_volume("artifact")

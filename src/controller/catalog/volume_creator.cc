@@ -283,7 +283,7 @@ Result<void> VolumeCreator::place_with_fewest_evictions(Creation& creation,
   };
   const std::vector<VolumeId> named_ids = list_named_versions(state_, waiter.request);
   Result<void> result = place_volume(creation, lineage, named_ids);
-  if (!lacks_space(result) || named_ids.empty() || waiter.request.source().forbids_evictions() ||
+  if (!lacks_space(result) || named_ids.empty() || waiter.request.forbids_evictions() ||
       must_spare_versions(context_.get_principal(waiter.origin).claims, waiter.request)) {
     return result;
   }
@@ -326,7 +326,7 @@ Result<void> VolumeCreator::place_volume(Creation& creation, const control::Line
   spared_ids.insert(spared_ids.end(), layer_ids.begin(), layer_ids.end());
   EvictionPlan evictions(state_, std::move(spared_ids));
   if (waiter.request.source().job_kind() == control::JOB_EXPORT ||
-      waiter.request.source().forbids_evictions()) {
+      waiter.request.forbids_evictions()) {
     evictions.forbid_evictions();
   }
   const Time now = context_.runtime.get_time();
