@@ -150,6 +150,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Gateways, and what a job costs the root leader](design/gateway.md)
 - [Relays for the sessions of a busy root leader](design/session-relays.md)
 - [The root leader's work for a job with a cache and an output](design/root-job-cost.md)
+- [One root round at each end of a job, and a saturated root](design/job-requests.md)
 - [Dormant groups](design/dormant-groups.md)
 - [A root failover in a large, busy fleet](design/root-failover.md)
 - [Feature levels, and a job that seals or deletes its volume](design/feature-level.md)
@@ -204,6 +205,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An upgrade made slowly restarting nodes suspect](bugs/upgrade-makes-nodes-suspect.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)
 - [In a burst, most jobs started without their cache](bugs/burst-started-without-caches.md)
+- [A job's concurrent requests evicted keys, and left a volume](bugs/concurrent-requests-evicted-keys.md)
 - [An import gave another tree than GNU tar](bugs/import-differed-from-gnu-tar.md)
 - [An import gave a file's group the permissions of its ACL mask](bugs/import-widened-acl.md)
 - [`tar` accepted the stream of a killed export](bugs/killed-export-was-valid.md)
