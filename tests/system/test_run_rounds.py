@@ -122,7 +122,7 @@ def test_refused_job_evicts_no_key_and_creates_no_volume(cluster, cause):
 
     assert result.returncode == EXIT_CODES[cause]
     assert list_volume_names(tenant) == expected_names
-    result = tenant.run("run", "--output", f"new:{cluster.make_path('out')}", *options, "--", "true")
+    result = tenant.run("run", "--output", f"a:{cluster.make_path('out')}", *options, "--", "true")
     assert (result.stderr, tenant.run_json("cache", "list")) == (b"", [])
 
 
