@@ -99,7 +99,7 @@ In a lasting backlog, a queue with one timeout serves each handshake just before
 The [open case](fleet-connections.md#what-remains) has 1,000 attached volumes on 16 nodes, 20 job starts per second, voters that pass 700 packets per second, and a stall of 3 s on the jobs' machines. The host had a load of about 145 on 32 CPUs.
 
 The sessions sent about 2 MB after the stall: five or more reports for each replica, of every step of its group's election, which had waited in the sockets. A node now holds its changes while TCP retransmits. In one run each, the leader then received
-about 1.0 MB instead of 1.5 MB on its accepted connections. Jobs started no sooner.
+about 1.1 MB instead of 1.5 MB on its accepted connections. Jobs started no sooner.
 
 A capture explains that. **The leader already sends 717 packets per second before the stall**, half to its followers and half to the sessions. So the recovery has no spare capacity, and takes about 9 s:
 
