@@ -201,6 +201,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 
 - [One broken path deleted a sealed volume under its reader](bugs/broken-path-ends-reader-renewals.md)
 - [An upgrade took down the machines of a popular sealed volume](bugs/idle-readers-overload-replicas.md)
+- [New readers of a popular sealed volume overloaded its replicas](bugs/new-readers-overload-replicas.md)
 - [A slow daemon made its clients and peers open more connections](bugs/slow-daemon-causes-connection-storm.md)
 - [An upgrade made slowly restarting nodes suspect](bugs/upgrade-makes-nodes-suspect.md)
 - [Waiting jobs bypassed their gateways, and the root lost its leader](bugs/jobs-bypass-gateways.md)

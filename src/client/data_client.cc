@@ -4,6 +4,7 @@
 #include "client/dispatcher.h"
 #include "client/exclusive_call.h"
 #include "client/inspection.h"
+#include "client/node_attach.h"
 #include "client/session.h"
 #include "client/verdict_error.h"
 #include "wire/salvage_marker.h"
@@ -109,6 +110,10 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     });
     return;
   }
+  if (request.route.has_node_renewals && !request.route.is_lost && !request.is_writer &&
+      !request.leases_reads && !dispatcher.get_options().local_node_addresses.empty()) {
+    return attach_through_node(std::move(request), std::move(callback));
+  }
   std::optional<AttachRequest> retry;
   if (request.leases_reads && request.spent_time < kLeaseLevelTimeout) {
     retry.emplace(request).spent_time += kLeaseLevelRetryDelay;
@@ -164,6 +169,27 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     return;
   }
   submit_reader_attach(channel, request.spent_time, std::move(start_session));
+}
+
+void DataClient::attach_through_node(AttachRequest request,
+                                     Callback<std::shared_ptr<VolumeIo>> callback) {
+  const VolumeRoute route = request.route;
+  request_node_grant(*dispatcher_, route, request.spent_time,
+                     [this, request = std::move(request), callback = std::move(callback)](
+                         const std::optional<Grant>& grant, Duration spent_time) mutable {
+                       if (!grant) {
+                         request.route.has_node_renewals = false;
+                         request.spent_time = spent_time;
+                         return attach(std::move(request), std::move(callback));
+                       }
+                       const LayerReader layers(*dispatcher_, request.route);
+                       auto session = std::make_shared<Session>(
+                           *dispatcher_,
+                           dispatcher_->acquire_reader_channel(std::move(request.route)), *grant,
+                           layers);
+                       session->start_renewal();
+                       callback(std::shared_ptr<VolumeIo>(std::move(session)));
+                     });
 }
 
 void DataClient::start_standby_renewal(VolumeIo& attachment) {

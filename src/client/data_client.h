@@ -105,6 +105,8 @@ class DataClient {
                       Callback<SalvageResult> callback);
 
  private:
+  void attach_through_node(AttachRequest request, Callback<std::shared_ptr<VolumeIo>> callback);
+
   std::unique_ptr<Dispatcher> dispatcher_;
 };
 

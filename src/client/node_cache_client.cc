@@ -42,11 +42,12 @@ void NodeCacheClient::submit_read(const std::shared_ptr<Channel>& channel, Call 
   dispatcher_.get_runtime().request_poll();
 }
 
-void NodeCacheClient::poll_renewal(const VolumeRoute& route, PollCallback callback) {
-  const auto entry =
-      polls_.emplace_hint(polls_.end(), ++last_call_id_,
-                          OpenPoll{route.volume_id, route.volume_key,
-                                   list_replica_nodes(route.configuration), std::move(callback)});
+void NodeCacheClient::poll_renewal(const VolumeRoute& route, PollCallback callback,
+                                   std::uint8_t flags) {
+  const auto entry = polls_.emplace_hint(
+      polls_.end(), ++last_call_id_,
+      OpenPoll{route.volume_id, route.volume_key, list_replica_nodes(route.configuration),
+               std::move(callback), flags});
   if (is_open_) {
     send_poll(entry->first, entry->second);
   } else if (connection_id_ == kNoConnection) {
@@ -88,7 +89,8 @@ void NodeCacheClient::handle_hello(Bytes body) {
 void NodeCacheClient::send_poll(std::uint64_t call_id, const OpenPoll& poll) const {
   const ClientRequest request{.tag = {.call_id = call_id},
                               .volume_id = poll.volume_id,
-                              .type = RequestType::kPollNodeRenewal};
+                              .type = RequestType::kPollNodeRenewal,
+                              .flags = poll.flags};
   dispatcher_.get_runtime().send(connection_id_, FrameType::kClientRequest,
                                  {get_record_bytes(request), get_record_bytes(poll.replica_nodes),
                                   get_key_bytes(poll.volume_key)},

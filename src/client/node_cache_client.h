@@ -35,7 +35,7 @@ class NodeCacheClient final : private ConnectionHandler {
   // Gets null if the connection has closed. It has no timeout.
   using PollCallback = std::function<void(const Reply*)>;
   // Sends a kPollNodeRenewal for the volume. Requires a local node.
-  void poll_renewal(const VolumeRoute& route, PollCallback callback);
+  void poll_renewal(const VolumeRoute& route, PollCallback callback, std::uint8_t flags = 0);
 
  private:
   struct OpenRead {
@@ -49,6 +49,7 @@ class NodeCacheClient final : private ConnectionHandler {
     VolumeKey volume_key;
     ReplicaNodes replica_nodes;
     PollCallback callback;
+    std::uint8_t flags;
   };
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;

@@ -389,7 +389,9 @@ void Session::read_since_async(ReadRequest request, std::optional<std::uint64_t>
     post_read_error(call.error(), std::move(callback));
     return;
   }
-  call->min_log_index = min_log_index;
+  if (min_log_index) {
+    call->min_log_index = std::max(*min_log_index, sealed_index_);
+  }
   call->spent_time = is_writer() ? readers_->get_spent_time() : Duration::zero();
   // A confirmed read shows the latest log index and a deletion at once, so it needs the group.
   const bool uses_node_cache =

@@ -153,6 +153,8 @@ control::Route ControllerContext::make_route(const Volume& volume) const {
   control::Route route = encode_own_route(volume);
   route.set_is_lost(volume.phase == control::PHASE_ACTIVE &&
                     assess_volume(volume, now) == control::VOLUME_LOST);
+  route.set_has_node_renewals(volume.has_known_seal() &&
+                              state.get_feature_level() >= kNodeRenewalFeatureLevel);
   for (const VolumeId layer_id : volume.get_layer_ids()) {
     control::Route& layer_route = *route.add_layers();
     if (const Volume* layer = state.find_volume(layer_id)) {

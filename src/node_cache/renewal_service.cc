@@ -27,12 +27,14 @@ std::optional<std::uint64_t> RenewalService::find_or_add_renewal(const RenewalKe
 }
 
 void RenewalService::handle_poll(const CachedReadRequest& input) {
-  const auto send_response = [&](Verdict verdict, Bytes configuration = {}, Bytes age = {},
-                                 Bytes ttl = {}) {
-    const ClientResponse response{.tag = input.request.tag, .verdict = verdict};
+  const auto send_response = [&](Verdict verdict, ClientResponse response = {},
+                                 Bytes configuration = {}, Bytes age = {}, Bytes ttl = {}) {
+    response.tag = input.request.tag;
+    response.verdict = verdict;
     runtime_.send(input.connection_id, FrameType::kClientResponse,
                   {get_record_bytes(response), configuration, age, ttl}, {});
   };
+  const std::uint64_t previous_renewal_id = last_renewal_id_;
   Bytes trailer = input.trailer;
   const auto replica_nodes = consume_record<ReplicaNodes>(trailer);
   // A token of release 0.3.0 has no ticket, so no replica could be told who is reading.
@@ -52,8 +54,12 @@ void RenewalService::handle_poll(const CachedReadRequest& input) {
   renewal.ticket = principal.ticket;
   renewal.poll_time = now;
   if (now - kRenewalInterval < renewal.confirmed_time) {
-    send_response(NodeRenewalVerdict::kConfirmed, get_record_bytes(renewal.configuration),
+    send_response(NodeRenewalVerdict::kConfirmed, renewal.response,
+                  get_record_bytes(renewal.configuration),
                   get_record_bytes(now - renewal.confirmed_time), get_record_bytes(renewal.ttl));
+  } else if (*renewal_id > previous_renewal_id && (input.request.flags & kAttachPollFlag) != 0) {
+    // Most volumes have one reader, whose own request is cheaper than one to every voter.
+    send_response(NodeRenewalVerdict::kDelegated);
   } else {
     send_response(advance_renewal(*renewal_id, renewal, input.connection_id));
   }
@@ -127,6 +133,10 @@ void RenewalService::handle_link_frame(Incarnation /*node*/, const Frame& frame)
   }
   mark_rare_branch("node_renewal.confirm");
   renewal.confirmed_time = send_time;
+  renewal.response = {
+      .log_index = response->log_index,
+      .flags = static_cast<std::uint8_t>(response->flags & ClientResponse::kIsSealed),
+      .feature_level = response->feature_level};
   renewal.configuration = consume_configuration(trailer).value_or(Configuration{});
   renewal.ttl = Duration(static_cast<Duration::rep>(response->tag.channel_id));
   renewal.due_time.reset();

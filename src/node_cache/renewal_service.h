@@ -38,7 +38,8 @@ class RenewalService final : private LinkListener {
     std::string ticket;
     Time poll_time{};                   // Of the latest poll.
     Time confirmed_time = Time::min();  // The send time of the latest confirmed renewal.
-    Configuration configuration;        // These two are from that confirmation.
+    ClientResponse response;            // These three are from that confirmation.
+    Configuration configuration;
     Duration ttl{};
 
     // The rest applies from the first poll that finds a renewal due until its confirmation.

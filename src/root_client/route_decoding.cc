@@ -22,7 +22,8 @@ VolumeRoute decode_route(const control::Route& route) {
           .layers = std::move(layers),
           .volume_key = decode_record<VolumeKey>(route.volume_key()),
           .stored_bytes = route.stored_bytes(),
-          .has_dropped_layers = route.has_dropped_layers()};
+          .has_dropped_layers = route.has_dropped_layers(),
+          .has_node_renewals = route.has_node_renewals()};
 }
 
 }  // namespace ramvol

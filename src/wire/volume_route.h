@@ -27,6 +27,7 @@ struct VolumeRoute {
   VolumeId clone_id{};  // Set by the LayerReader of that clone.
 
   bool has_dropped_layers = false;  // A replica without the seal still needs them.
+  bool has_node_renewals = false;   // It is sealed, and the cluster has kNodeRenewalFeatureLevel.
 
   [[nodiscard]] bool is_layer() const { return clone_id != VolumeId{}; }
 };

@@ -162,3 +162,12 @@ def test_idle_reader_keeps_a_short_ttl_through_its_node_and_through_a_pause_of_i
 
         tree.assert_files(reader.path, ["large-0"])
         assert tree.cluster.get_volume_info("tree")["sealed"]
+
+
+@pytest.mark.timed
+def test_later_reader_of_a_machine_opens_no_connection_to_a_replica(tree):
+    with mount_volume(tree.host, "tree", "--read-only") as first_reader:
+        tree.assert_files(first_reader.path, ["small-1"])
+        with mount_volume(tree.host, "tree", "--read-only") as second_reader:
+            tree.assert_files(second_reader.path, ["small-2"])
+            assert count_tcp_connections(tree.host, second_reader) == 0

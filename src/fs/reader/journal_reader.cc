@@ -121,10 +121,10 @@ void JournalReader::start_read() {
       is_current_ && std::ranges::all_of(read.requests, [](const Request& request) {
         return request.priority == ReadPriority::kBulk;
       });
-  const auto min_log_index =
-      is_current_ && std::ranges::none_of(read.requests, &Request::needs_confirmation)
-          ? std::optional(state_.log_index)
-          : std::nullopt;
+  const bool needs_confirmation =
+      !channel_.has_seen_seal() &&
+      (!is_current_ || std::ranges::any_of(read.requests, &Request::needs_confirmation));
+  const auto min_log_index = needs_confirmation ? std::nullopt : std::optional(state_.log_index);
   ++active_read_count_;
   if (is_unwritten_) {
     return read_initial_contents(read);

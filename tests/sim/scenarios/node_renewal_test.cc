@@ -1,4 +1,6 @@
 // Idle readers of a sealed volume, whose node renews for them, or that renew by themselves.
+#include <list>
+
 #include "sim/scenarios/node_cache_scenario.h"
 #include "wire/frame_type.h"
 
@@ -127,6 +129,113 @@ TEST_F(NodeRenewals, AlsoServeTheStandbyOfABlockedReader) {
   client.resume_host();
   client.post_task([&] { attachment.reset(); });
   EXPECT_TRUE(cluster.wait_until([&] { return is_retired(); }, 15s));
+}
+
+// New readers attach with the root's route, as jobs do.
+class NodeAttaches : public NodeRenewals {
+ protected:
+  struct NewReader {
+    SimulatedClient& client;
+    std::optional<Result<std::shared_ptr<VolumeIo>>> result;
+  };
+
+  void TearDown() override {
+    for (NewReader& reader : new_readers) {
+      reader.client.post_task([&reader] { reader.result.reset(); });
+    }
+    cluster.advance_time(10ms);
+  }
+
+  void start_attach() {
+    NewReader& reader = new_readers.emplace_back(NewReader{add_local_client(node, red), {}});
+    reader.client.post_task([this, &reader] {
+      reader.client.get_data_client().attach(
+          request, [&reader](const auto& result) { reader.result = result; });
+    });
+  }
+
+  // Returns the number of successes.
+  std::size_t wait_for_attaches() {
+    EXPECT_TRUE(cluster.wait_until(
+        [this] {
+          return std::ranges::all_of(
+              new_readers, [](const NewReader& reader) { return reader.result.has_value(); });
+        },
+        10s));
+    return std::ranges::count_if(
+        new_readers, [](const NewReader& reader) { return reader.result && *reader.result; });
+  }
+
+  std::size_t count_remotely_connected_readers() {
+    return std::ranges::count_if(new_readers, [this](const NewReader& reader) {
+      return std::ranges::any_of(Network::list_connected_hosts(reader.client),
+                                 [this](const Host* host) { return host != &node; });
+    });
+  }
+
+  void pause_idle_readers() {
+    for (const Attachment& reader : readers) {
+      reader.get_client().pause_host();
+    }
+  }
+
+  const AttachRequest request{red.call_root(&RootClient::find_volume, "hot").value()};
+  std::list<NewReader> new_readers;
+};
+
+TEST_F(NodeAttaches, ConnectOnlyTheFirstReaderOfAMachineAndKeepAShortTtl) {
+  pause_idle_readers();
+  cluster.advance_time(20s);
+
+  for (std::size_t index = 0; index < kReaderCount; ++index) {
+    start_attach();
+  }
+
+  ASSERT_EQ(wait_for_attaches(), kReaderCount);
+  EXPECT_EQ(count_remotely_connected_readers(), 1);
+  set_short_ttl();
+  cluster.advance_time(25s);
+  EXPECT_FALSE(is_retired());
+}
+
+TEST_F(NodeAttaches, WaitForASlowGroupWithoutConnecting) {
+  for (SimulatedNode* replica : replicas) {
+    replica->pause_host();
+  }
+  cluster.advance_time(3s);
+
+  for (std::size_t index = 0; index < kReaderCount; ++index) {
+    start_attach();
+  }
+  cluster.advance_time(2s);
+
+  EXPECT_EQ(count_remotely_connected_readers(), 0);
+  for (SimulatedNode* replica : replicas) {
+    replica->resume_host();
+  }
+  EXPECT_EQ(wait_for_attaches(), kReaderCount);
+}
+
+TEST_F(NodeAttaches, SucceedBesideAPausedNode) {
+  node.pause_host();
+  start_attach();
+  EXPECT_EQ(wait_for_attaches(), 1);
+}
+
+TEST_F(NodeAttaches, SucceedBesideANodeThatIsCutOff) {
+  cut_node_from_cluster();
+  cluster.advance_time(3s);
+  start_attach();
+  EXPECT_EQ(wait_for_attaches(), 1);
+}
+
+TEST_F(NodeAttaches, FailInTimeWithoutAMajority) {
+  replicas[0]->pause_host();
+  replicas[1]->pause_host();
+  cluster.advance_time(3s);
+  start_attach();
+  ASSERT_EQ(wait_for_attaches(), 0);
+  EXPECT_EQ(new_readers.back().result->error().code, ErrorCode::kNoQuorum);
 }
 
 TEST_F(NodeRenewals, EndWithTheLastReader) {
@@ -392,7 +501,9 @@ TEST_F(DirectRenewals, HaveOneConnectionWhileTheGroupIsBrieflySilent) {
     max_connection_count = std::max(max_connection_count, count_remote_connections());
   }
 
-  std::ranges::for_each(replicas, &SimulatedNode::resume_host);
+  for (SimulatedNode* replica : replicas) {
+    replica->resume_host();
+  }
   EXPECT_LE(max_connection_count, kReaderCount);
   expect_short_ttl_not_to_end();
 }
