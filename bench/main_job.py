@@ -31,9 +31,12 @@ def run_steps(arguments: argparse.Namespace) -> int:
     arguments.output.mkdir(parents=True, exist_ok=True)
     start_tcp_server(machine)
     for kind, name in arguments.steps:
-        result = Step(machine, kind, name).run_jobs()
-        (arguments.output / f"{name}.{kind}.json.gz").write_bytes(
-            gzip.compress(json.dumps(result).encode()))
+        step, path = Step(machine, kind, name), arguments.output / f"{name}.{kind}.json.gz"
+        result = step.run_jobs()
+        # A machine that has missed the barrier keeps this first result.
+        path.write_bytes(gzip.compress(json.dumps(result | step.read_node_results()).encode()))
+        machine.wait_for_all_machines()
+        path.write_bytes(gzip.compress(json.dumps(result | step.read_node_results()).encode()))
         seconds = result["samples"][-1]["time"] - result["samples"][0]["time"]
         failed_count = sum(job["exit_code"] != 0 for job in result["jobs"])
         print(f"{kind}: {seconds:.0f} s, {failed_count} failed", flush=True)

@@ -58,6 +58,8 @@ class Step:
     def __init__(self, machine: Machine, kind: str, name: str) -> None:
         self.machine, self.arguments, self.kind, self.name = machine, machine.arguments, kind, name
         self.next_index = (machine.index + 1) % len(machine.hosts)
+        self._start_time = 0.0
+        self._initial_root_seconds = machine.read_root_leader_seconds()
         self._slots = threading.Semaphore(self.arguments.concurrency)
         self._digests = [hashlib.sha256(b"".join(generate_files(index))).hexdigest()
                          for index in range(FIXTURE_COUNT)]
@@ -136,9 +138,9 @@ class Step:
 
     def run_jobs(self) -> JsonObject:
         machine, has_finished = self.machine, threading.Event()
-        root_seconds_before = machine.read_root_leader_seconds()
         machine.wait_for_all_machines()
         samples = [machine.read_counters()]
+        self._start_time = samples[0]["time"]
 
         def record_samples() -> None:
             while not has_finished.wait(1):
@@ -155,12 +157,15 @@ class Step:
             has_finished.set()
             recorder.join()
         samples.append(machine.read_counters())
-        machine.wait_for_all_machines()
         if self.kind == "tmpfs":
             shutil.rmtree(machine.directory / "tmpfs")
         return {"host_index": machine.index, "machine_count": len(machine.hosts),
                 "core_count": os.cpu_count(), "job_count": self.arguments.jobs, "jobs": jobs,
-                "samples": samples, "events": machine.count_events(samples[0]["time"]),
+                "samples": samples}
+
+    def read_node_results(self) -> JsonObject:
+        """These grow until the jobs of all machines have ended."""
+        return {"events": self.machine.count_events(self._start_time),
                 "root_leader_seconds": sum(
-                    seconds - root_seconds_before.get(pid, 0)
-                    for pid, seconds in machine.read_root_leader_seconds().items())}
+                    seconds - self._initial_root_seconds.get(pid, 0)
+                    for pid, seconds in self.machine.read_root_leader_seconds().items())}
