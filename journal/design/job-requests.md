@@ -19,9 +19,20 @@
 | Requests together; the cache waits until the output is stored | 449 | 182 |
 | The cache waits for the output's answer | 461 | 228 |
 | Also no read of a new private volume. Other changes to the node cache came in between | 196 | 238 |
+| The final code, beside 196 ms for one `--rm` volume | 312 | 235 |
 
 The serial version was not timed again here. We had guessed that the root's requests were the whole start. A trace showed that the mounts then made three confirmed reads of volumes that nobody could have written, and that a node
 with a cold cache took 10 round trips for its first read of a layer. That still takes 7, for the directory, the connection, the permit and the read, and did so for 8 of those 20 jobs.
+So the median depends on how many jobs have no replica of their version on their machine, which probably explains the last two rows. The target of 1.5 times the start of one volume is met in one of them and **missed** in the other.
+
+The rounds save latency, and no work at the leader. These are alternating runs of 4 s with a driver without mounts: 11 real nodes on 4 cores, 1,800 open jobs, and the final daemons.
+
+| Requests | Jobs/s | Leader's µs per job | Jobs/s with one `--rm` volume |
+|---|---|---|---|
+| In series | 4,824; 5,118; 3,570 | 160; 163; 254 | 16,344; 14,393; 12,835 |
+| Together | 4,747; 4,460; 3,375 | 178; 216; 283 | 16,606; 16,673; 11,387 |
+
+Where the leader's CPU is the limit, the joint requests were thus 2 to 13% *slower*. We have not found why. The target of 40% of the rate of `--rm` jobs is **missed**, at 27 to 30%: such a job has one creation and a deferred deletion, against two creations and two publications.
 
 The first version let a refused job evict keys and create volumes, and let one of a job's volumes evict keys for another. [An independent tester found both](../bugs/concurrent-requests-evicted-keys.md).
 
