@@ -174,7 +174,8 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
 void DataClient::attach_through_node(AttachRequest request,
                                      Callback<std::shared_ptr<VolumeIo>> callback) {
   const VolumeRoute route = request.route;
-  request_node_grant(*dispatcher_, route, request.spent_time,
+  const Duration lookup_time = request.spent_time;
+  request_node_grant(*dispatcher_, route, lookup_time,
                      [this, request = std::move(request), callback = std::move(callback)](
                          const std::optional<Grant>& grant, Duration spent_time) mutable {
                        if (!grant) {
