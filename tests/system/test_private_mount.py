@@ -346,6 +346,7 @@ def test_kernel_frees_the_file_system_after_the_job(cluster, private):
         return True
 
     assert private.finish_job() == 0
+    private.path.rmdir()  # Detaches the copies in mount namespaces that other tests have created.
     wait_until(is_freed, "the kernel had freed the file system")
 
 
