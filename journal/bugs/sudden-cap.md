@@ -42,3 +42,27 @@ The time in a queue starts only with a second such answer. A first one within th
 The 4.5 s above were rejected because stepping down did three things at once: it ended the leader's answers to clients, on which the bound of 10 s rests; it started its followers' timers; and it made an election certain.
 The first two still happen after 3 s. The leader then answers no probe, and its heartbeats lack `kHasQuorum`. Only the third waits until the followers' own 3 s have passed, so an answer in that time ends the episode.
 The tests are `SaturatedLeader.*`. [simulator.md](../design/simulator.md) has the result of R7.
+
+## Writers behind the cap lose their attachments (open)
+
+With 72 writers on the capped machine, `CappedLink` ended an attachment in 2 of 40 new seeds. Once clients had stopped connecting to followers in advance, it did so in 6 of 40, and on the test's own seed. In the traced runs, the writer's data
+connection was in TCP's backoff for most of the write's 8 s. Before it counted its link as saturated, it sent three probes of 9 KB for a path that drops large packets. For all writers that is several times the link's buffer.
+
+| Option | Seeds with errors |
+|---|---|
+| Replace a silent data connection after 2 s if its control connection answers | 6 of 40 |
+| Probe through proxies although the control connection answers | 5 of 40 |
+| No padding while the control connection's round trip shows a queue | 1 of 48; 3 of 48 others |
+| That, and keep the data connection for 8 s | 9 of 48 |
+| **No padding while it shows a queue or its ping is late** | 1 of 48, in a build with a switch for each option |
+| Either rule for padding, and the replacement after 2 s | 4, 2 and 6 of 48 |
+
+These samples are small. Together they suggest that the padding has caused over half of the failures, and that the replacement gains nothing. The test's own seed passes with the last option, but that is chance, so it was not taken.
+The seed fails with the chosen one, and `test_writers_behind_a_suddenly_capped_link` is expected to fail.
+
+Not tried: resetting a connection that a link abandons. In the traces, a closed connection still delivered writes of up to 512 KiB four seconds later, outside every budget.
+
+## An upgrade waits beside a capped link (open)
+
+Of four upgrade runs with 50 real nodes, one had not ended after 90 s. Another waited with the reason that a volume needed the node for its quorum, while followers on the capped machine were behind. That is the documented rule.
+Restarting such a node would leave the volume to a copying replica if the new daemon failed, so the rule was kept.

@@ -38,6 +38,9 @@ It now learns from the renewals, and the next run had neither.
 
 The second run on 100 machines had neither the rule for saturated links nor the one for local writers. Its slow nodes had median delays of 42 to 123 ms, mostly from their links, and the typical node had 1 to 4 ms.
 
+Two later runs handed over the root group from a healthy machine in the first seconds of the burst, within a second of its delay reaching 40 ms. The successor then suspected 480 nodes.
+So below 90 ms the root leader now waits for 10 s. That rule has not run on those machines, and the suspicions after a failover under load remain.
+
 **Cost.** A sort of 16 numbers and a pass over the links, four times a second, and no packet. A handover of the root group makes every node open a new session. A volume whose creation did not wait has two replicas until the third node answers.
 
 ## What stands in the way

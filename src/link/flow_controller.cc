@@ -404,6 +404,11 @@ bool FlowController::is_peer_saturated(ConnectionId connection_id) const {
   return peer != nullptr && (peer->received_status.flags & FlowStatus::kIsSaturated) != 0;
 }
 
+bool FlowController::has_queue(ConnectionId connection_id) const {
+  const Peer* peer = find_peer(connection_id);
+  return peer != nullptr && peer->round_trip_time > limit_.get_target();
+}
+
 bool FlowController::is_stalled(ConnectionId connection_id) const {
   const Peer* peer = find_peer(connection_id);
   return peer != nullptr && peer->ping_time != kNever &&

@@ -90,6 +90,8 @@ class FlowController {
                                        Duration max_age = Duration::max()) const;
   // Returns whether the other end has last reported is_saturated().
   [[nodiscard]] bool is_peer_saturated(ConnectionId connection_id) const;
+  // Returns whether the latest round trip was longer than the budgets aim for.
+  [[nodiscard]] bool has_queue(ConnectionId connection_id) const;
   // Returns whether a ping has waited longer than the queue of a full link explains.
   [[nodiscard]] bool is_stalled(ConnectionId connection_id) const;
   [[nodiscard]] bool has_queued_frames(ConnectionId connection_id) const;

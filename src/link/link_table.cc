@@ -558,7 +558,11 @@ void LinkTable::probe_paths(Link& link) {
   link.outage_scan_count += link.is_awaiting_frame && !runtime_.is_local_address(address) ? 1 : 0;
   const int phase = link.outage_scan_count % link_tuning::kMaxSilentScans;
   // On a full link, padding would add to the load that has caused the silence.
-  const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id);
+  // After a sudden cap, late small packets show that seconds before either end counts as saturated.
+  const bool delays_small_packets =
+      flow_.has_queue(link.control_id) || flow_.is_stalled(link.control_id);
+  const bool is_padded = !flow_.is_saturated() && !flow_.is_peer_saturated(link.connection_id) &&
+                         !delays_small_packets;
   // An unpadded probe could show no more than the control connection's answer has.
   if (!is_padded && link.has_control_answer && !link.path.proxy_address) {
     link.outage_scan_count = 0;

@@ -7,6 +7,10 @@ namespace {
 
 // After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
 constexpr Duration kSettleTime = 3s;
+// A burst of jobs makes a healthy root leader slow for seconds, and a failover adds to that load.
+// A saturated link exceeds this delay, and fails jobs sooner than that time.
+constexpr Duration kUrgentRootDelay = 90ms;
+constexpr Duration kMinRootSlowTime = 10s;
 
 }  // namespace
 
@@ -86,11 +90,17 @@ void LeadershipTransfer::transfer_if_slow(bool has_overdue_write) {
   RaftContext& context = state_.context;
   const Duration delay = context.delay_meter.get_delay().median;
   if (delay < kMinSlowNodeDelay) {
+    slow_start_time_.reset();
     return;
   }
   const Duration now = context.get_running_time();
+  slow_start_time_ = slow_start_time_.value_or(now);
   if (now < state_.min_resignation_time) {  // The load has made two leaders slow.
     state_.min_resignation_time = now + RaftState::kMinResignationInterval;
+    return;
+  }
+  if (is_root_volume(state_.store.identity->volume_id) && delay < kUrgentRootDelay &&
+      now - *slow_start_time_ < kMinRootSlowTime) {
     return;
   }
   // The writes of this machine would still cross its link, and then come back to this replica.

@@ -47,7 +47,8 @@ class LeadershipTransfer {
   bool is_resignation_ = false;
   // In running time.
   Duration deadline_{};
-  Duration settle_time_{};  // Follows the last restart that this leader noticed.
+  std::optional<Duration> slow_start_time_;  // While this node's delay is high.
+  Duration settle_time_{};                   // Follows the last restart that this leader noticed.
 };
 
 }  // namespace ramvol

@@ -50,6 +50,15 @@ TEST_F(SlowNode, HandsOverTheRootGroupAndItsVolumes) {
   EXPECT_TRUE(check_load());
 }
 
+TEST_F(SlowNode, HandsOverTheRootGroupOnlyAfterABurstIfItsDelayIsModerate) {
+  cluster.get_leader(get_root_id()).cpu_costs = {.step = 70ms};
+
+  cluster.advance_time(10s);
+  EXPECT_EQ(handovers.get_count(get_root_id()), 0);
+  cluster.advance_time(10s);
+  EXPECT_EQ(handovers.get_count(get_root_id()), 1);
+}
+
 TEST_F(SlowNode, KeepsTheRootGroupIfItsLoadHasAlsoSlowedThePreviousLeader) {
   for (int second_count = 0; second_count < 100; ++second_count) {
     set_all_costs({});
