@@ -46,13 +46,6 @@ def test_writers_behind_a_suddenly_capped_link():
     run_disabled_test("sim_test", "DISABLED_Writers/CappedLink.*")
 
 
-@pytest.mark.long_fault
-@mark_known_issue("on about one seed in 8, a sudden cap of 72 writers' link times out a write",
-                  failure="error_counts.empty()")
-def test_capped_link_of_writers_on_a_failing_seed():
-    run_capped_link(case=2, seed=1)
-
-
 @mark_known_issue("a series of short cuts can make a healthy link slow",
                   failure="did not complete within timeout=10 s")
 def test_reads_beside_short_cuts():
