@@ -54,6 +54,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Two separate faults of single replicas restarted a ttl](bugs/minority-faults-restart-ttl.md)
 - [Every user of a machine could read a job's volume](bugs/other-users-read-a-job.md)
 - [The watcher of renames took inotify instances, and failed jobs falsely](bugs/rename-watcher-side-effects.md)
+- [Renames beside a mount point failed a paused job](bugs/renames-beside-mount-point.md)
 - [A job that started cold replaced an intact version](bugs/cold-job-replaced-version.md)
 - [Intercepting `syncfs` with seccomp: tried, and not adopted](design/seccomp-syncfs.md)
 - [A CSI driver whose mounts outlive it](design/csi-driver.md)

@@ -51,7 +51,7 @@ Each row gives the CPU time of `run` and its command in ms, before and after, in
 The watchdog's fork and exit had 0.7 ms in a profile, and were not timed by themselves. In 300 attached jobs, `ramvol-mounts` went from 3,050 wake-ups and 138 to 182 ms of CPU time per second to none.
 That needs an inotify instance for each job. This machine allows 1,024, but the kernel's default of 128 serves only 120 jobs of one user, and the others keep the timer.
 
-**Cost.** If an ancestor of the directory is a mount point, its parent is now watched for renames. So 16,384 of them while `run` is paused overflow the queue, which fails the job, as it already did for the parent of a link.
+**Cost.** If an ancestor of the directory is a mount point, its parent is now watched for renames. At first 16,384 of them while `run` was paused overflowed inotify's queue, and failed the job. [That watch now uses fanotify](../bugs/renames-beside-mount-point.md).
 
 ## Tried, and not kept
 

@@ -196,12 +196,13 @@ void MountTableWatcher::check_links() {
 void MountTableWatcher::watch_mount_table() {
   constexpr Duration kRenameCheckInterval = 100ms;
   raise_thread_priority();
-  std::array<pollfd, 3> descriptors{{{stop_receiver_.get(), POLLIN},
+  std::array<pollfd, 4> descriptors{{{stop_receiver_.get(), POLLIN},
                                      {mount_table_.get(), POLLPRI, /*revents=*/POLLPRI},
-                                     {rename_watcher_.get_descriptor(), POLLIN}}};
+                                     {rename_watcher_.get_descriptor(), POLLIN},
+                                     {rename_watcher_.get_wakeup_descriptor(), POLLIN}}};
   const bool needs_samples = !rename_watcher_.has_all_events() || !links_.empty();
   for (Time sample_time = read_boot_clock(); descriptors[0].revents == 0;) {
-    const bool has_path_event = descriptors[2].revents != 0;
+    const bool has_path_event = descriptors[2].revents != 0 || descriptors[3].revents != 0;
     const bool is_sample_due = needs_samples && read_boot_clock() >= sample_time;
     if (has_path_event) {
       rename_watcher_.read_events();

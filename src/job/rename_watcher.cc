@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <tuple>
 #include <utility>
 
 #include "os/mount_users.h"
@@ -47,12 +49,19 @@ bool is_on_local_file_system(const std::filesystem::path& path) {
          std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
 }
 
-// A user has 128 instances by default, in all namespaces together, and no interface counts them.
-FileDescriptor create_spare_inotify_instance() {
+int create_inotify_instance() { return inotify_init1(IN_NONBLOCK | IN_CLOEXEC); }
+
+// With FAN_REPORT_FID it needs no privilege, and its events carry no descriptor.
+int create_fanotify_instance() {
+  return fanotify_init(FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY);
+}
+
+// A user has 128 of each kind by default, in all namespaces together, and no interface counts them.
+FileDescriptor create_spare_instance(int (*create_instance)()) {
   constexpr std::size_t kReservedInstanceCount = 8;  // For other programs.
   std::array<FileDescriptor, kReservedInstanceCount + 1> instances;
   for (FileDescriptor& instance : instances) {
-    instance.reset(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    instance.reset(create_instance());
     if (!instance.is_valid()) {
       return {};
     }
@@ -62,14 +71,20 @@ FileDescriptor create_spare_inotify_instance() {
 
 }  // namespace
 
+// Each close waits until the kernel has freed all removed marks. This order needs only one wait.
+RenameWatcher::~RenameWatcher() {
+  fanotify_mark(fanotify_.get(), FAN_MARK_FLUSH, 0, AT_FDCWD, nullptr);
+  inotify_.reset();
+}
+
 void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths) {
-  inotify_ = create_spare_inotify_instance();
+  inotify_ = create_spare_instance(create_inotify_instance);
   for (const std::filesystem::path& path : paths) {
     const struct statx status = read_cached_path_status(path);
     const bool is_link = S_ISLNK(status.stx_mode);
     // A rename of the source of a bind mount does not change the path of that mount.
     if (is_mount_root(status)) {
-      add_watch(path.parent_path(), IN_MOVED_FROM | IN_DONT_FOLLOW);
+      watch_parent(path);
       continue;
     }
     const int watch_id =
@@ -94,8 +109,20 @@ void RenameWatcher::watch_mount_point(const MountDirectory& directory) {
       status && !is_mount_root(*status)) {
     add_watch(link, IN_MOVE_SELF);
   } else {
-    add_watch(directory.get_canonical_path().parent_path(), IN_MOVED_FROM | IN_DONT_FOLLOW);
+    watch_parent(directory.get_canonical_path());
   }
+}
+
+// The parent reports the renames of all its entries, which must not overflow the queue of inotify_.
+// A second inotify instance would halve the number of jobs that get one.
+void RenameWatcher::watch_parent(const std::filesystem::path& mount_point) {
+  if (!fanotify_.is_valid()) {
+    fanotify_ = create_spare_instance(create_fanotify_instance);
+  }
+  const std::filesystem::path parent = mount_point.parent_path();
+  const bool is_marked = fanotify_mark(fanotify_.get(), FAN_MARK_ADD | FAN_MARK_DONT_FOLLOW,
+                                       FAN_MOVED_FROM | FAN_ONDIR, AT_FDCWD, parent.c_str()) == 0;
+  has_all_events_ = has_all_events_ && is_marked && is_on_local_file_system(parent);
 }
 
 int RenameWatcher::add_watch(const std::filesystem::path& path, std::uint32_t mask) {
@@ -148,6 +175,8 @@ std::optional<std::filesystem::path> RenameWatcher::find_replaced_link() const {
 void RenameWatcher::read_events() {
   constexpr std::size_t kBufferBytes = 16 * (sizeof(inotify_event) + NAME_MAX + 1);
   alignas(inotify_event) std::array<char, kBufferBytes> buffer{};
+  // One read cannot be starved by further events. The rest leaves the descriptor readable.
+  std::ignore = read(fanotify_.get(), buffer.data(), buffer.size());
   for (ssize_t length = 0; (length = read(inotify_.get(), buffer.data(), buffer.size())) > 0;) {
     for (std::size_t offset = 0; std::cmp_less(offset, length);) {
       const auto& event = *reinterpret_cast<const inotify_event*>(&buffer[offset]);

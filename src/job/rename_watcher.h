@@ -18,6 +18,11 @@ namespace ramvol {
 
 class RenameWatcher {
  public:
+  RenameWatcher() = default;
+  RenameWatcher(const RenameWatcher&) = delete;
+  RenameWatcher& operator=(const RenameWatcher&) = delete;
+  ~RenameWatcher();
+
   // Each of `paths` is a directory or a symbolic link. It only samples the times of those that
   // inotify refuses, as without read permission, and of all if the user has few instances left.
   void watch_paths(const std::vector<std::filesystem::path>& paths);
@@ -25,11 +30,13 @@ class RenameWatcher {
   // Makes a rename of `directory`, which a mount covers, an event. Only a process of another mount
   // namespace can rename it. Call this after watch_paths().
   void watch_mount_point(const MountDirectory& directory);
-  // Returns whether each rename of these paths makes get_descriptor() readable.
+  // Returns whether each rename of these paths makes one of the two descriptors readable.
   [[nodiscard]] bool has_all_events() const { return has_all_events_; }
 
   // While it is readable, call read_events(), so that the kernel's queue does not overflow.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
+  // The same. Its events only say that a mount point may have been renamed. It can be -1.
+  [[nodiscard]] int get_wakeup_descriptor() const { return fanotify_.get(); }
   void read_events();
   // The caller has checked the target of every link since read_events(). A link that was replaced
   // twice before this call may have had another target.
@@ -58,9 +65,11 @@ class RenameWatcher {
 
   // Returns the id of the watch, or -1.
   int add_watch(const std::filesystem::path& path, std::uint32_t mask);
+  void watch_parent(const std::filesystem::path& mount_point);
   void handle_event(const inotify_event& event);
 
   FileDescriptor inotify_;
+  FileDescriptor fanotify_;
   std::multimap<int, WatchedPath> paths_by_watch_id_;
   std::vector<SampledPath> sampled_paths_;
   bool has_all_events_ = true;

@@ -1,5 +1,6 @@
 """What wakes the threads of an idle `ramvol run`: only the events that can affect its job."""
 
+import ctypes
 import subprocess
 import sys
 import time
@@ -63,14 +64,23 @@ def test_other_mounts_do_not_wake_the_event_loop(start_cluster, tmp_path):
     assert process.returncode == 0
 
 
+def supports_fanotify(directory):
+    """Before Linux 6.6, overlayfs lacks the file handles that FAN_REPORT_FID needs."""
+    libc, report_fid, mark_add, moved_from = ctypes.CDLL(None), 0x200, 0x1, ctypes.c_uint64(0x40)
+    with open(libc.fanotify_init(report_fid, 0), "rb", buffering=0) as group:
+        return libc.fanotify_mark(group.fileno(), mark_add, moved_from, -1, bytes(directory)) == 0
+
+
 def test_watcher_of_local_directories_has_no_timer(start_cluster, tmp_path):
     types = run_command("stat", "--file-system", "--format=%T", tmp_path, *tmp_path.parents).stdout
     if not set(types.split()) <= {b"btrfs", b"ext2/ext3", b"overlayfs", b"tmpfs", b"xfs"}:
         pytest.skip("another machine could rename an ancestor of tmp_path")
+    if not all(supports_fanotify(path.parent) for path in tmp_path.parents[:-1] if path.is_mount()):
+        pytest.skip("fanotify cannot watch the parent of a mount point above tmp_path")
     process, _ = start_job(start_cluster(3), tmp_path / "job")
     call_path = Path(f"/proc/{wait_for_sleeping_watcher(process).pid}/syscall")
-    wait_until(lambda: call_path.read_text().split()[2:4] == ["0x3", "0x0"],
-               "ppoll() has three descriptors and no timeout")
+    wait_until(lambda: call_path.read_text().split()[2:4] == ["0x4", "0x0"],
+               "ppoll() has four descriptors and no timeout")
 
 
 @requires_staging
@@ -99,3 +109,25 @@ def test_job_fails_after_another_namespace_has_renamed_a_mount_point(
     (tmp_path / "new").rename(tmp_path / renamed_name)
     process.communicate(timeout=30)
     assert process.returncode == 1 and "moved" in log_path.read_text()
+
+
+@pytest.mark.parametrize("mounted_name", ["parent/outer", "parent/outer/job"])
+@pytest.mark.parametrize("renames_ancestor", [False, True])
+def test_renames_beside_a_mount_point_neither_fail_a_paused_job_nor_hide_a_rename(
+    start_cluster, tmp_path, mounted_name, renames_ancestor
+):
+    mount_point = tmp_path / mounted_name
+    process, log_path = start_job(start_cluster(3), tmp_path / "parent/outer/job",
+                                  setup_script=f"mount --mkdir -t tmpfs none {mount_point}")
+    wait_for_sleeping_watcher(process)
+    paths = [mount_point.with_name(name) for name in ("first", "second")]
+    paths[0].touch()
+    process.suspend()
+    for index in range(17_000):  # The default of fs.inotify.max_queued_events is 16,384.
+        paths[index % 2].rename(paths[1 - index % 2])
+    if renames_ancestor:
+        (tmp_path / "parent").rename(tmp_path / "new").rename(tmp_path / "parent")
+    process.resume()
+    process.communicate(timeout=30)
+    assert process.returncode == int(renames_ancestor), log_path.read_text()
+    assert (f"path={tmp_path}/parent was moved" in log_path.read_text()) == renames_ancestor
