@@ -53,7 +53,12 @@ OUTAGE = make_event("no_quorum", 195, 210)
 FAULT = make_event("fault", 195, 210)
 TIMEOUT_WARNING = LOCAL_WARNING + ": no_quorum: the cluster has provided no clone within 2s\n"
 TIMED_OUT_JOB = make_job(2, None, False, stderr=TIMEOUT_WARNING, command_start_time=202 * SECOND)
+DELAYED_JOB = make_job(2, 1, stderr="warning: key=main has delayed this job by 3.0s\n")
 CASES = [
+    (None, [DELAYED_JOB], [FAULT]),
+    ("unexplained_error", [DELAYED_JOB], []),
+    ("unexplained_error", [{**TIMED_OUT_JOB, "stderr": TIMEOUT_WARNING.replace("2s", "10s")}],
+     [FAULT]),
     (None, [make_job(2, 1), make_deletion(3), make_deletion(4, 3), make_job(5)], []),
     (None, [KILLED_JOB, make_job(3, 1), make_job(4, 2)], [KILL]),
     (None, [make_job(2, stderr=SKIP_WARNING)], [make_event("outage", 190, 199)]),

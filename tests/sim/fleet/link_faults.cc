@@ -59,6 +59,8 @@ void run_with_capped_link(Fleet& fleet, SimulatedNode& node,
     link.set_rate(fleet.options.link_bytes_per_second);
   });
   run_scenario();
+  report.require_at_most("root_handover_count", 1);
+  report.require_at_most("max_elections_of_one_volume", 2);  // A handover takes up to two terms.
   report.require_at_most("cap_unused_share", 1 - kMinUsedShare);
   report.require_at_most("unaffected_p99_ms_during_cap",
                          2 * report.figures.at("unaffected_p99_ms_before_cap"));

@@ -326,8 +326,10 @@ TEST_P(SessionsOfANewLeader, KeepTheOrphanOfAPausedReader) {
   cluster.advance_time(1s);
   reader.get_client().pause_host();
   // However long the change takes, the pause ends just before the session's timeout of 8 s.
+  const SimulatedTime resume_time = cluster.get_time() + 7500ms;
   cluster.get_scheduler().schedule_after(7500ms, [&] { reader.get_client().resume_host(); });
   change_leader();
+  ASSERT_LT(cluster.get_time() + 1s, resume_time) << "the reader must still be paused";
 
   EXPECT_EQ(get_replacement_error(), ENOSPC);
   EXPECT_TRUE(reader.has_file(old_id));

@@ -18,7 +18,7 @@ from harness.programs import EXIT_CODES
 CacheRecord = dict[str, Any]
 
 FAILOVER_NANOSECONDS = 10_000_000_000
-CACHE_TIMEOUT_NANOSECONDS = 2_000_000_000
+CACHE_TIMEOUT_PATTERN = re.compile(r" within (2|10)s")
 CACHE_DELAY_WARNING = re.compile(r"warning: key=\S+ has delayed this job")  # It got its clone.
 MAX_DESCRIPTIONS_PER_RULE = 5
 ERROR_EVENT_KINDS = {"pause", "stall", "outage", "no_quorum", "loss"}
@@ -77,11 +77,12 @@ def has_local_directory(job: CacheRecord) -> bool:
 
 def has_only_cache_timeout(job: CacheRecord) -> bool:
     """Return whether the job has waited for the default timeout, and had no other trouble."""
+    timeout = CACHE_TIMEOUT_PATTERN.search(job["stderr"])
     return bool(
         has_local_directory(job) and job["stderr"].count("\n") == 1
-        and "no_quorum: " in job["stderr"] and re.search(" within (2|10)s", job["stderr"])
+        and "no_quorum: " in job["stderr"] and timeout
         and job["exit_code"] == job.get("command_code")
-        and job["command_start_time"] - job["invoke_time"] >= CACHE_TIMEOUT_NANOSECONDS
+        and job["command_start_time"] - job["invoke_time"] >= int(timeout[1]) * 1_000_000_000
     )
 
 
@@ -276,6 +277,10 @@ class CacheChecker:
             has_fault = self._has_unlisted_faults or kinds & ERROR_EVENT_KINDS
             if exit_code not in expected_codes or not has_fault:
                 self._add_violation("unexplained_error", job, "no fault permits this")
+        elif CACHE_DELAY_WARNING.search(job["stderr"]) and not (
+            self._has_unlisted_faults or kinds & (DELAY_EVENT_KINDS | ERROR_EVENT_KINDS)
+        ):
+            self._add_violation("unexplained_error", job, "no fault explains the cache's delay")
 
     def _add_publication(self, job: CacheRecord) -> None:
         """Without a verdict, a publication counts only if some job has restored it."""
