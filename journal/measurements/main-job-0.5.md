@@ -67,6 +67,86 @@ The run was ended during `check`. The 4,571 artifacts that had been read by then
 
 The outages of 0.4.0 did not return. But the two machines that lost over half of their CPU time handed over no leadership, and 300 idle jobs kept 1.6 cores busy and sent 4,400 packets per second.
 
-### Mistakes
+## The steps
 
-A timeout ended the first `check`. The next start then failed on the slow machine, whose directory was still in use, and a stale result was taken for a new one. Those cost about 35 of the 115 core-hours.
+These used the default cache timeout. Each row has all changes until its commit, on other machines, so the rows give no gain of a single change. The entries on
+[the root's work](../design/root-job-cost.md), [a job's requests](../design/job-requests.md), [packets](../design/packets-of-a-job.md), [connections](../design/connections-on-demand.md),
+[the fixed cost](job-fixed-cost.md) and [requests on busy CPUs](busy-requests.md) have those, as far as they were measured.
+
+| Source | 90% mark, s | `tcp`, s | Root leader, ms per job | All CPU time, ms per job | Packets per job | Failed jobs |
+|---|---|---|---|---|---|---|
+| `675029fd` | 109 | 9.4 | 3.0 | 488 | 1,518 | 11, and one machine did not finish |
+| `c6b9317f`: one round at each end, and a wider window | About 71¹ | 7.2 | 2.3 | 301 | 826 | 0 |
+| `98339da6`: fewer connections and wake-ups, and no notices from a saturated leader | 38 | 9.0 | 1.3 | 243 | 648 | 0, and three machines have no result |
+| `cc31adac` with `f95b9f14`: mimalloc, and fewer commands and log entries | 38.5² | 9.5 | Not recorded | 238 | 627 | 12 |
+| `368e3349`: the root stays through a burst | 35 | 9.9 | 1.1 | 249 | 654 | 53 |
+
+¹ Eight machines began 19 s early, and the time counts from the start of the others. ² The root was handed over after 24 s, and almost no job ended for 4 s.
+
+**The last two steps gained little.** On one machine they cut the leader's time by a third, but here only by a sixth.
+
+## The table after the changes
+
+The source is `368e3349`. **`pipeline` took 35 s, which is 3.5 times the limit of 9.9 s, and misses the target of 20 s.**
+
+| Phase | Half of the machines, s | 90% | Last | One job, p50, s | p99 |
+|---|---|---|---|---|---|
+| Create, restore and mount | 30.1 | 33.6 | 139 | 2.8 | 7.6 |
+| Run the command | 31.7 | 34.4 | 166 | 0.13 | 4.8 |
+| Save and publish | 32.0 | 35.0 | 177 | 0.51 | 1.8 |
+| `check`, a step of its own | 9.7 | 12.4 | 56 | 1.1 | 2.5 |
+
+| The cores, until the 90% mark | Share | CPU time of a job, ms |
+|---|---|---|
+| Computing: the command | 4% | 18 |
+| Computing: `ramvol run` and its mounts | 15% | 69 |
+| Computing: the daemons | 16% | 74 |
+| Sending: the tunnel's process. A job sent 4.8 MB in 654 packets, and opened 4.7 connections | 9% | 44 |
+| Sending, and the rest: the kernel's threads and interrupts | 10% | 44 |
+| Withheld by the hosts | 13% | |
+| Waiting, mostly for the root: 2.8 of a job's 3.5 s pass before its command | 32% | |
+
+The shares of the command, of `run` and of the rest are derived from their CPU times.
+
+| Why the last ones were last | End, s | Withheld, core-s | Cause |
+|---|---|---|---|
+| The median machine | 32 | 18 | |
+| Machine 44 | 166 | 376 | A slower machine. All 53 failed jobs were here: reads of their caches' layers timed out |
+| Machine 74 | 142 | 296 | A slower machine |
+| Machines 72, 62 and 79 | 43 to 47 | 51 to 87 | Slower machines |
+| Machine 0 | 38 | 9 | More work: it had the root leader |
+
+The two slowest machines delayed no other's jobs. They handed over their leaderships, and no group had an election by timeout. But their daemons used 90 and 126 s of CPU time, against 22 s on the median machine, and we do not know on what.
+`check` read 29,625 artifacts, and all were right. It began before those two machines had finished, so it missed 22 late outputs, and one of them reported no result.
+
+### Twice the load
+
+Next, each machine ran 600 jobs, 76 at a time, on the same keys. That is a closed loop, so it doubles the waiting jobs and not their rate. A timeout ended the collection after 87 s, when 85 machines had finished without a failed job.
+Their rate corresponds to about 700 jobs per second in the fleet, or 80% of the first run's. The keys' longer chains of layers may explain a part: a job sent 5.6 MB. The time of the recovery was not measured.
+
+### Attached jobs under faults
+
+The same faults as in the first run, with `--live-readers 2`:
+
+| Source | All jobs at work: half / 90% / last machine, s | Failed jobs on 99 machines | Suspect nodes and elections by timeout in the upgrade | Artifacts read; wrong |
+|---|---|---|---|---|
+| `98339da6` | 113 / 116 / 158 | **1,544**, before any fault: [new readers overloaded a fixture's replicas](../bugs/new-readers-overload-replicas.md) | 0; 0 | 28,156; 0 |
+| `cc31adac` with `f95b9f14` | 58 / 75 / 138 | 0 | 0; 0 | 29,400; 0 |
+
+In the second, the upgrade took 46 s, while the slowest machines were still starting jobs. The lost machine's 300 volumes were readable, but its jobs had not written their last file.
+This run was not repeated on `368e3349`. In both runs the root was handed over at the start of the burst, and its new leader suspected up to 206 healthy nodes for a moment. With the later source, it stayed through the burst of `pipeline`.
+
+## What stands in the way
+
+1. **The root leader's thread.** It used 33 s of CPU time for the 30,000 jobs. 20 s need 0.6 ms per job. The same work takes 0.19 ms on a quiet machine, and with driver jobs on these machines it took half as long as beside real jobs.
+   So the cost is probably misses in the caches and the TLB, which these machines cannot count. No part exceeds a quarter: reconciliation took 22%, reading the sessions 20%, starting requests 18%, and answering 11%, at `159b839f`.
+   Not tried: moving the sessions' decoding and encryption to other threads, or dividing the volumes among several leaders.
+2. **The CPU time of a job.** 249 ms on 400 cores, of which the hosts withhold 13%, need 22 s even without any wait. The command and plain TCP need 44 ms.
+   Each of the 654 packets costs about 0.13 ms in the tunnel and the kernel, and plain TCP needs only 109. A job's processes and mounts cost 69 ms, with a flat profile.
+3. **Machines with half of their CPU time take five times as long, and not twice.** That is unexplained.
+
+## Mistakes
+
+- A timeout ended the first `check`. The next start then failed on the slow machine, whose directory was still in use, and a stale result was taken for a new one.
+- The benchmark's TCP server had a backlog of 5, which ended that step early on eight machines. A machine that missed a barrier wrote no result.
+- The runs took 320 core-hours, of which those mistakes cost about 40.

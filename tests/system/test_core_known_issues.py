@@ -63,6 +63,11 @@ def test_write_beside_a_series_of_crashes():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
 
 
+@mark_known_issue("a read takes 3.7 s for an unknown reason", failure="took 3")
+def test_read_on_a_failing_seed():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 711619)
+
+
 @mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast",
                   failure="get_raft_term(")
 def test_one_way_cuts_with_a_fast_clock():
