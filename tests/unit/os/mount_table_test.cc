@@ -14,11 +14,11 @@ class MountTableFile : public HostFiles {
   MountTableFile() {
     write_file("mountinfo",
                "1 0 8:1 / / rw shared:1 - ext4 /dev/sda1 rw\n"
-               "2 1 0:50 / /work/job rw - fuse.ramvol outer@7.1.2 rw\n"
-               "3 2 0:51 / /work/job/a\\040b ro shared:4 - tmpfs ramvol:inner rw\n"
-               "4 1 0:52 / /work/job2 rw - fuseblk.ramvol sibling rw\n"
-               "5 4 0:53 / /work/job2/tmp rw - tmpfs none rw\n"
-               "6 5 0:54 / /work/job2/tmp rw - tmpfs none rw");
+               "2 1 0:50 / /mnt/job rw - fuse.ramvol outer@7.1.2 rw\n"
+               "3 2 0:51 / /mnt/job/a\\040b ro shared:4 - tmpfs ramvol:inner rw\n"
+               "4 1 0:52 / /mnt/job2 rw - fuseblk.ramvol sibling rw\n"
+               "5 4 0:53 / /mnt/job2/tmp rw - tmpfs none rw\n"
+               "6 5 0:54 / /mnt/job2/tmp rw - tmpfs none rw");
   }
 
   [[nodiscard]] std::vector<std::string> list_volume_names(const char* directory) const {
@@ -32,9 +32,9 @@ class MountTableFile : public HostFiles {
 
 TEST_F(MountTableFile, ListsTheVolumesAtAboveAndBelowADirectory) {
   EXPECT_THAT(list_volume_names("/"), ElementsAre("outer@7.1.2", "inner", "sibling"));
-  EXPECT_THAT(list_volume_names("/work/job"), ElementsAre("outer@7.1.2", "inner"));
-  EXPECT_THAT(list_volume_names("/work/job/a"), ElementsAre("outer@7.1.2"));
-  EXPECT_THAT(list_volume_names("/work/job2"), ElementsAre("sibling"));
+  EXPECT_THAT(list_volume_names("/mnt/job"), ElementsAre("outer@7.1.2", "inner"));
+  EXPECT_THAT(list_volume_names("/mnt/job/a"), ElementsAre("outer@7.1.2"));
+  EXPECT_THAT(list_volume_names("/mnt/job2"), ElementsAre("sibling"));
   EXPECT_THAT(list_volume_names("/work/jo"), ElementsAre());
 }
 
@@ -43,11 +43,11 @@ TEST_F(MountTableFile, ParsesEachFieldOfAnEntry) {
                             .parent_id = 2,
                             .device = "0:51",
                             .root = "/",
-                            .directory = "/work/job/a b",
+                            .directory = "/mnt/job/a b",
                             .volume_name = "inner",
                             .is_shared = true,
                             .is_staged = true};
-  EXPECT_EQ(MountTable(root_).list_volumes("/work/job/a b").back(), expected);
+  EXPECT_EQ(MountTable(root_).list_volumes("/mnt/job/a b").back(), expected);
 }
 
 TEST_F(MountTableFile, FindsOnlyAWritableInnerMountThatIsNotCovered) {
