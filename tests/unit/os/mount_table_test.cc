@@ -35,7 +35,7 @@ TEST_F(MountTableFile, ListsTheVolumesAtAboveAndBelowADirectory) {
   EXPECT_THAT(list_volume_names("/mnt/job"), ElementsAre("outer@7.1.2", "inner"));
   EXPECT_THAT(list_volume_names("/mnt/job/a"), ElementsAre("outer@7.1.2"));
   EXPECT_THAT(list_volume_names("/mnt/job2"), ElementsAre("sibling"));
-  EXPECT_THAT(list_volume_names("/work/jo"), ElementsAre());
+  EXPECT_THAT(list_volume_names("/mnt/jo"), ElementsAre());
 }
 
 TEST_F(MountTableFile, ParsesEachFieldOfAnEntry) {
