@@ -136,6 +136,20 @@ The same faults as in the first run, with `--live-readers 2`:
 In the second, the upgrade took 46 s, while the slowest machines were still starting jobs. The lost machine's 300 volumes were readable, but its jobs had not written their last file.
 This run was not repeated on `368e3349`. In both runs the root was handed over at the start of the burst, and its new leader suspected up to 206 healthy nodes for a moment. With the later source, it stayed through the burst of `pipeline`.
 
+## Against 0.4.0 on one machine
+
+`edc7ec7` and `68235e7b` ran alternately, three times each, on an otherwise idle virtual machine with EPYC cores. This is **scaled down**: 10 nodes and 300 jobs, 40 at a time, shared 4 CPUs over loopback. Every artifact was right.
+The leader's figures are from 1,500 real jobs, 24 at a time, on 11 nodes in network namespaces. At about 150 jobs per second the leader is not busy, so they include its polling, and nothing is batched.
+
+| Figure | 0.4.0 | Now | Target |
+|---|---|---|---|
+| `volume`: CPU time of `run` and its command, ms | 279, 283, 264 | 174, 192, 181 | 100: **missed** |
+| `volume`: all jobs, s | 27.4, 25.4, 23.5 | 16.1, 18.1, 16.7 | |
+| `pipeline`: CPU time of `run` and its command, ms | 83, 87, 76 | 60, 69, 72 | |
+| `pipeline`: all jobs, s | 9.6, 9.0, 7.7 | 6.3, 7.2, 7.5 | |
+| The root leader's CPU time for a job with a cache and an output, ms | 2.59, 2.62, 2.44 | 1.67, 1.72, 1.70 | 0.25 under load: not shown here |
+| Its packets for that job | 90, 90, 88 | 68, 65, 65 | |
+
 ## What stands in the way
 
 1. **The root leader's thread.** It used 33 s of CPU time for the 30,000 jobs. 20 s need 0.6 ms per job. The same work takes 0.19 ms on a quiet machine, and with driver jobs on these machines it took half as long as beside real jobs.
