@@ -115,3 +115,8 @@ A daemon with 22 GB was killed five times, during the full mix and 2,000 small o
 | Family 26, whose host took 3.3 cores, with overloaded links | 3.7 to 4.6 | 39 | 101 / 79 / 179 / 122 / 114 |
 
 A write took 5 to 10 ms on the first, so it is within 50 ms and two or three such round trips. The second is not. Its new daemon served after 20 to 36 ms, and the rest passed in its handshakes and queues, which we did not profile.
+
+## A whole cell
+
+**Question:** does a cell of 33 nodes, 85% full of real pages in volumes of 2 GB, rebuild a lost rack under foreground writes? The runs above had three survivors, so each volume had only one possible target, and the root had nothing to choose.
+One machine has too little RAM for that, and no real links.
