@@ -120,3 +120,22 @@ A write took 5 to 10 ms on the first, so it is within 50 ms and two or three suc
 
 **Question:** does a cell of 33 nodes, 85% full of real pages in volumes of 2 GB, rebuild a lost rack under foreground writes? The runs above had three survivors, so each volume had only one possible target, and the root had nothing to choose.
 One machine has too little RAM for that, and no real links.
+
+It ran once, at `ba0519de`, on 33 machines with 8 cores and one node of 29 GiB each, in 11 racks of three. Thirty machines ran this, with 4 or 5 volumes each, and the three machines of the other rack were destroyed at once. They led 18 of the 138 volumes.
+
+```sh
+ramvol scenario anchor-loss --external --volumes 5 --volume-size 1908MiB --working-set 0 --near $HOST,$HOST,$HOST,$HOST,$LOST_HOST --size mix --zipf 0 --hot-readers 0 \
+  --threads 2 --max-in-flight 256 --write-rate 156 --reads-per-write 2 --baseline 20s --recovery 20s --start-at $START
+```
+
+| Phase | Seconds | Writes/s, of 4,680 offered | Write p50, ms | Write p99, ms: all volumes; the 37 affected | Longest stall, ms |
+|---|---|---|---|---|---|
+| Before | 22 | 4,676 | 4.0 | 33; 27 | 98 |
+| Until the nodes are dead | 20 | 4,649 | 4.0 | 784; 1,921 | 2,538 |
+| The rebuild | 54 | 4,674 | 5.2 | 29; 35 | 136 |
+| Afterwards | 20 | 4,669 | 3.9 | 21; 21 | 76 |
+
+The cell filled from 85.7 to 94.2%, with 69.5 GiB. There was no error, wrong read, expiry or overflow, and the only elections were those of the 18 volumes. All replicas were equal, and every byte was read back.
+Two thirds of the bytes had arrived after about 17 s, and 96% after 29 s. The last two copies took the rest; we did not examine why.
+
+**Scaled down:** the write rate is half of Foxtail's, and a survivor took 2.5 GB on average instead of 7 GB. The true share at 85% needs nodes of 47 GB, which these machines cannot hold.
