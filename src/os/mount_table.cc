@@ -109,21 +109,24 @@ const MountTable::Row* MountTable::find_row(std::uint64_t mount_id) const {
 }
 
 // A path crosses the chain of parents, unless one of them has another child on the way to the next.
-// A lookup starts beneath any mount on top of "/".
+// A lookup starts beneath any mount on top of "/". In a chroot, the last parent can have no row.
 bool MountTable::is_covered(std::uint64_t mount_id) const {
-  const Row* child = nullptr;
-  const Row* parent = find_row(mount_id);
+  const auto has_other_child = [this](std::uint64_t parent_id, const Row& child) {
+    return std::ranges::any_of(rows_, [&](const Row& other) {
+      return other.parent_id == parent_id && &other != &child && other.directory != "/" &&
+             has_path_prefix(child.directory, other.directory);
+    });
+  };
+  const Row* row = find_row(mount_id);
+  if (row != nullptr && has_other_child(mount_id, *row)) {
+    return true;
+  }
   // The table can change while it is read, so the chain's length is bounded.
-  for (std::size_t depth = 0; parent != nullptr && parent != child && depth < rows_.size();
-       ++depth) {
-    const std::string& path = (child != nullptr ? child : parent)->directory;
-    if (std::ranges::any_of(rows_, [&](const Row& other) {
-          return other.parent_id == parent->mount_id && &other != child && other.directory != "/" &&
-                 has_path_prefix(path, other.directory);
-        })) {
+  for (std::size_t depth = 0; row != nullptr && depth < rows_.size(); ++depth) {
+    if (has_other_child(row->parent_id, *row)) {
       return true;
     }
-    child = std::exchange(parent, find_row(parent->parent_id));
+    row = row->parent_id != row->mount_id ? find_row(row->parent_id) : nullptr;
   }
   return false;
 }

@@ -58,5 +58,16 @@ TEST_F(MountTableFile, FindsOnlyAWritableInnerMountThatIsNotCovered) {
   EXPECT_EQ(table.find_inner_mount(4, {}).value_or(MountEntry()).mount_id, 6U);
 }
 
+TEST_F(MountTableFile, FindsACoverWhoseParentIsOutsideTheChroot) {
+  write_file("mountinfo",
+             "2 1 0:50 / /mnt/job rw - fuse.ramvol covered rw\n"
+             "3 1 0:51 / /other/job rw - fuse.ramvol visible rw\n"
+             "4 1 0:52 / /mnt rw - tmpfs none rw\n");
+  const MountTable table(root_);
+  EXPECT_TRUE(table.is_covered(2));
+  EXPECT_FALSE(table.is_covered(3));
+  EXPECT_FALSE(table.is_covered(4));
+}
+
 }  // namespace
 }  // namespace ramvol
