@@ -18,8 +18,15 @@ struct MonitorOptions {
   Duration poll_interval = 2s;
 };
 
-// The totals remain.
+// The totals remain. A reason is text, which can name a volume.
 void remove_tenant_names(control::ClusterStatus& status) {
+  constexpr const char* kReplacement = "see 'ramvol status'";
+  if (!status.rebuild().blocked_reason().empty()) {
+    status.mutable_rebuild()->set_blocked_reason(kReplacement);
+  }
+  if (!status.upgrade().reason().empty()) {
+    status.mutable_upgrade()->set_reason(kReplacement);
+  }
   status.clear_unhealthy_volumes();
   status.clear_nearly_full_volumes();
   if (status.has_tenants()) {

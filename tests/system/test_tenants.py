@@ -251,6 +251,21 @@ def test_monitor_names_no_tenant_to_other_machines(start_cluster):
     assert public_monitor.get_metrics()["ramvol_cache_keys"] == 1
 
 
+def test_monitor_on_another_address_names_no_volume_of_a_blocked_drain(start_cluster):
+    cluster = start_cluster(6, "256MiB")
+    for name in ("private-volume", "filler"):
+        cluster.create_volume(name, size="200MiB")
+    cluster.run("node", "drain", cluster.get_leader("private-volume"), "--no-wait")
+    monitor = Monitor(cluster, "0.0.0.0")
+
+    def find_blocked_status():
+        text = monitor.send_request("/status.json")[1]
+        return json.loads(text).get("status", {}).get("rebuild", {}).get("blocked_reason") and text
+
+    assert "private-" not in wait_until(find_blocked_status, "the drain was blocked")
+    assert "private-volume" in cluster.run_json("status")["rebuild"]["blocked_reason"]
+
+
 def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster):
     cluster = start_cluster(3)
     create_tenant(cluster, "red")
