@@ -106,6 +106,17 @@ FileResult<std::unique_ptr<HelperThread>> HelperThread::start_with_task(EventLoo
   return self;
 }
 
+FileResult<int> HelperThread::run_task(EventLoop& loop, std::vector<int> descriptors, Task task) {
+  return start(loop, std::move(descriptors)).map([&](const std::unique_ptr<HelperThread>& thread) {
+    int error = 0;
+    thread->submit_task(std::move(task), [&error](int result) { error = result; });
+    for (; !thread->is_idle(); thread->poll()) {
+      loop.run_once();
+    }
+    return error;
+  });
+}
+
 void HelperThread::submit_task(Task task, Completion completion) {
   RAMVOL_CHECK(is_idle(), "thread_id={} already has a task", thread_id_);
   completion_ = std::move(completion);

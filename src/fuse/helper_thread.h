@@ -69,6 +69,10 @@ class HelperThread {
   static FileResult<std::unique_ptr<HelperThread>> start_with_task(EventLoop& loop,
                                                                    const Task& first_task);
 
+  // Runs `task` on a new thread like that of start(), and `loop` until it has ended. Returns the
+  // task's result, or an error if no thread starts.
+  static FileResult<int> run_task(EventLoop& loop, std::vector<int> descriptors, Task task);
+
   // Later threads get /dev/null instead of the standard streams, which this process will replace.
   static void omit_standard_streams() { omits_standard_streams = true; }
 

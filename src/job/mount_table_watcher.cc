@@ -33,7 +33,7 @@ bool is_unmounting(pid_t thread_id) {
 
 }  // namespace
 
-Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
+Result<void> MountTableWatcher::start_watching(EventLoop& loop, std::vector<MountEntry> mounts,
                                                Directories directories,
                                                std::vector<SymbolicLink> links) {
   mounts_ = std::move(mounts);
@@ -45,7 +45,7 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
       return is_within_directory(link.path, mount.directory);
     });
   }
-  watch_renames();
+  RAMVOL_RETURN_IF_ERROR(watch_renames(loop));
   mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   if (!mount_table_.is_valid()) {
     return make_system_error("open /proc/self/mountinfo");
@@ -57,8 +57,9 @@ Result<void> MountTableWatcher::start_watching(std::vector<MountEntry> mounts,
       .map([this](std::jthread thread) { thread_ = std::move(thread); });
 }
 
-// A path in one of mounts_ would send a request to this thread.
-void MountTableWatcher::watch_renames() {
+// A path in one of mounts_ is an ancestor of a nested mount. A rename there raises no event of the
+// mount table, and no mount point there can be renamed.
+Result<void> MountTableWatcher::watch_renames(EventLoop& loop) {
   std::vector<std::filesystem::path> paths;
   const auto add_path_and_ancestors = [&paths](std::filesystem::path path) {
     for (; path.has_relative_path(); path = path.parent_path()) {
@@ -67,14 +68,22 @@ void MountTableWatcher::watch_renames() {
   };
   std::ranges::for_each(links_, add_path_and_ancestors, &SymbolicLink::path);
   std::ranges::for_each(mounts_, add_path_and_ancestors, &MountEntry::directory);
-  for (const MountEntry& mount : mounts_) {
-    std::erase_if(paths,
-                  [&](const auto& path) { return is_within_directory(path, mount.directory); });
+  std::vector<std::filesystem::path> outer_paths;
+  std::vector<std::filesystem::path> inner_directories;
+  for (const std::filesystem::path& path : paths) {
+    if (std::ranges::none_of(mounts_, [&](const MountEntry& mount) {
+          return is_within_directory(path, mount.directory);
+        })) {
+      outer_paths.push_back(path);
+    } else if (std::ranges::count(mounts_, path, &MountEntry::directory) == 0) {
+      inner_directories.push_back(path);
+    }
   }
-  rename_watcher_.watch_paths(paths);
+  rename_watcher_.watch_paths(outer_paths);
   for (const auto& directory : directories_) {
     rename_watcher_.watch_mount_point(*directory);
   }
+  return rename_watcher_.watch_inner_directories(loop, inner_directories);
 }
 
 void MountTableWatcher::check_path_walk(pid_t thread_id) {
@@ -207,7 +216,9 @@ void MountTableWatcher::watch_mount_table() {
     if (has_path_event) {
       rename_watcher_.read_events();
     }
-    if ((descriptors[1].revents != 0 && may_have_changed()) ||
+    const bool may_have_inner_rename =
+        is_sample_due && rename_watcher_.has_unwatched_inner_directory();
+    if (((descriptors[1].revents != 0 || may_have_inner_rename) && may_have_changed()) ||
         ((has_path_event || is_sample_due) &&
          std::ranges::any_of(directories_, &MountDirectory::has_moved))) {
       check_mount_table(MountTable());

@@ -23,9 +23,9 @@ class MountTableWatcher {
  public:
   using Directories = std::vector<std::shared_ptr<const MountDirectory>>;
 
-  // `directories` are those beneath `mounts`, and `links` lead to them.
-  Result<void> start_watching(std::vector<MountEntry> mounts, Directories directories,
-                              std::vector<SymbolicLink> links);
+  // `directories` are those beneath `mounts`, and `links` lead to them. It can run `loop`.
+  Result<void> start_watching(EventLoop& loop, std::vector<MountEntry> mounts,
+                              Directories directories, std::vector<SymbolicLink> links);
 
   // The table does not say whose an inner mount is. But its removal walks a path through the outer
   // one, and that request names the thread. Call it while `thread_id` waits for the reply.
@@ -51,7 +51,7 @@ class MountTableWatcher {
   void check_mount_table(const MountTable& table);
   void check_links();
   void watch_mount_table();
-  void watch_renames();
+  Result<void> watch_renames(EventLoop& loop);
 
   std::vector<MountEntry> mounts_;
   std::vector<MountLocation> locations_;  // Of mounts_.

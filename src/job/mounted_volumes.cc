@@ -223,7 +223,7 @@ Result<void> MountedVolumes::watch_mounts() {
   mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });
   mount_table_watcher_.set_hidden_mount_observer([this] { table_events_->report_change(); });
   return mount_table_watcher_
-      .start_watching(std::move(mounts), std::move(directories), std::move(links))
+      .start_watching(get_loop(), std::move(mounts), std::move(directories), std::move(links))
       .map([this] { table_events_->suspend_watching(); });
 }
 

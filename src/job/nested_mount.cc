@@ -70,22 +70,17 @@ Result<fs::path> NestedMount::create_temporary_directory() {
 Result<MountEntry> NestedMount::bind_mount(EventLoop& loop, const MountEntry& mount,
                                            const fs::path& directory,
                                            const std::optional<JobUser>& owner) {
-  const auto thread = HelperThread::start(loop, {});
-  if (!thread) {
+  const FileResult<int> error = HelperThread::run_task(
+      loop, {}, [&] { return bind_directory(mount.directory, directory, owner); });
+  if (!error) {
     return make_system_error("start the thread that mounts directory=" + directory.string());
   }
-  int error = 0;
-  (*thread)->submit_task([&] { return bind_directory(mount.directory, directory, owner); },
-                         [&error](int result) { error = result; });
-  for (; !(*thread)->is_idle(); (*thread)->poll()) {
-    loop.run_once();
-  }
-  if (error != 0) {
+  if (*error != 0) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "cannot use directory={}: {}; inside another volume it must be a directory, or "
         "be missing in a writable one, and its path must have no symbolic link",
-        directory.string(), std::strerror(error));
+        directory.string(), std::strerror(*error));
   }
   for (const MountEntry& entry : MountTable().list_volumes(directory)) {
     if (entry.device == mount.device && entry.directory == directory) {

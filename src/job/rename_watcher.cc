@@ -14,6 +14,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/error.h"
+#include "fuse/helper_thread.h"
 #include "os/mount_users.h"
 
 namespace ramvol {
@@ -101,6 +103,26 @@ void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths)
     sampled.status = read_cached_times(sampled.file);
     sampled.parent_status = read_cached_times(sampled.parent);
   }
+}
+
+Result<void> RenameWatcher::watch_inner_directories(
+    EventLoop& loop, const std::vector<std::filesystem::path>& directories) {
+  if (directories.empty()) {
+    return {};
+  }
+  const FileResult<int> result = HelperThread::run_task(loop, {inotify_.get()}, [&] {
+    for (const std::filesystem::path& path : directories) {
+      if (const int watch_id = add_watch(path, IN_MOVE_SELF | IN_DONT_FOLLOW); watch_id >= 0) {
+        paths_by_watch_id_.emplace(watch_id, WatchedPath{path});
+      } else {
+        has_unwatched_inner_directory_ = true;
+      }
+    }
+    return 0;
+  });
+  return result ? Result<void>()
+                : make_system_error("start the thread that watches directory=" +
+                                    directories.front().string());
 }
 
 void RenameWatcher::watch_mount_point(const MountDirectory& directory) {
@@ -205,7 +227,8 @@ std::optional<std::filesystem::path> RenameWatcher::find_renamed_path() {
   sample_times();
   const auto is_restored = [](const WatchedPath& watched) {
     return watched.was_renamed &&
-           read_cached_path_status(watched.path).stx_ino == watched.inode_number;
+           (watched.inode_number == 0 ||
+            read_cached_path_status(watched.path).stx_ino == watched.inode_number);
   };
   for (const auto& [watch_id, watched] : paths_by_watch_id_) {
     if (is_restored(watched)) {

@@ -13,6 +13,7 @@
 
 #include "base/file_descriptor.h"
 #include "job/mount_directory.h"
+#include "net/event_loop.h"
 
 namespace ramvol {
 
@@ -27,11 +28,20 @@ class RenameWatcher {
   // inotify refuses, as without read permission, and of all if the user has few instances left.
   void watch_paths(const std::vector<std::filesystem::path>& paths);
 
+  // Watches directories in the job's own mounts. This sends requests to those, so it runs `loop`
+  // meanwhile. Call it after watch_paths().
+  Result<void> watch_inner_directories(EventLoop& loop,
+                                       const std::vector<std::filesystem::path>& directories);
+
   // Makes a rename of `directory`, which a mount covers, an event. Only a process of another mount
   // namespace can rename it. Call this after watch_paths().
   void watch_mount_point(const MountDirectory& directory);
   // Returns whether each rename of these paths makes one of the two descriptors readable.
   [[nodiscard]] bool has_all_events() const { return has_all_events_; }
+  // Only the mount table shows the rename of such a directory, and only while it lasts.
+  [[nodiscard]] bool has_unwatched_inner_directory() const {
+    return has_unwatched_inner_directory_;
+  }
 
   // While it is readable, call read_events(), so that the kernel's queue does not overflow.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
@@ -50,7 +60,7 @@ class RenameWatcher {
  private:
   struct WatchedPath {
     std::filesystem::path path;
-    std::uint64_t inode_number = 0;
+    std::uint64_t inode_number = 0;  // 0 in one of the job's mounts, which this thread serves.
     // A link can have other names, so its parent is watched, whose events name the entry.
     bool is_link = false;
     bool was_renamed = false;
@@ -73,6 +83,7 @@ class RenameWatcher {
   std::multimap<int, WatchedPath> paths_by_watch_id_;
   std::vector<SampledPath> sampled_paths_;
   bool has_all_events_ = true;
+  bool has_unwatched_inner_directory_ = false;
 };
 
 }  // namespace ramvol

@@ -129,6 +129,18 @@ def test_job_fails_if_its_nested_mount_is_moved(cluster, tmp_path):
     assert outputs == [{"name": "artifact", "published": False}]
 
 
+@needs_root
+@pytest.mark.parametrize("option", ["--volume", "--cache", "--output"])
+def test_job_fails_if_its_nested_mount_was_moved_and_restored(cluster, tmp_path, option):
+    work = tmp_path / "work"
+    result = run_script(
+        cluster, work, "mv a b; mkdir -p a/out; echo text > a/out/file; rm -r a; mv b a",
+        option, f"work:{work}", "--output", f"artifact:{work}/a/out", check=False,
+    )
+    assert result.returncode == 1 and b"moved" in result.stderr
+    assert cluster.run_json("volume", "list", "artifact") == []
+
+
 def can_resolve_from_cache(path):
     """RESOLVE_CACHED always fails on the overlay of a guest's root, and at times beside a mount."""
     sys_openat2, resolve_cached = 437, 0x20
