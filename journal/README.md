@@ -323,6 +323,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A sleeping or failed background process left a partial output (partly open)](bugs/background-process-left-partial-output.md)
 - [A handler for SIGTERM excused any later exit with 143](bugs/handler-excused-exit-143.md)
 - [A change through `timeout` did not count for its script](bugs/change-behind-process-group.md)
+- [The end of a container killed a writer, and its output was published (partly open)](bugs/container-killed-writer.md)
+- [A rename above a nested mount, and a cover in a chroot, went unnoticed](bugs/nested-rename-and-chroot-cover.md)
+- [A public monitor named a volume in a reason](bugs/monitor-named-a-volume.md)
 - [A paused `run` published the output of a failed writer](bugs/paused-run-published-failed-writer.md)
 - [A node with 5% of a CPU kept its leaderships](bugs/starved-leader-kept-its-volumes.md)
 - [A step published the file of a hidden or sleeping writer (partly open)](bugs/step-published-partial-output.md)

@@ -3,7 +3,7 @@
 namespace ramvol {
 
 FuseDirectory::FuseDirectory(JobDirectoryContext context)
-    : is_cache_(context.mount.options.may_publish) {
+    : is_cache_(context.mount.options.may_publish), writers_(context.mount.loop) {
   MountContext& mount = context.mount;
   if (context.is_step_output) {
     writers_.start_tracking_steps();

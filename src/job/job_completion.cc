@@ -184,6 +184,10 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
   if (output.failure_cause) {
     return output.failure_cause;
   }
+  if (auto cause = output.mount->get_writers().find_container_interruption();
+      cause && output.needs_evidence()) {
+    return cause;
+  }
   if (output.is_to_be_sealed &&
       (activity.has_writable_files || activity.last_change_time > end_time_)) {
     return kOutsideWriterCause;

@@ -50,6 +50,13 @@ Result<void> wait_for_step_writers(EventLoop& loop, const JobOutput& output, pid
           "pid={} while it wrote a file there; if the files are complete, repeat the command",
           output.directory, id);
     }
+    if (const auto cause = output.mount->get_writers().find_container_interruption();
+        cause && output.needs_evidence()) {
+      return make_error(ErrorCode::kSystem,
+                        "directory={} stays mounted and is not published, because {}; if the files "
+                        "are complete, repeat the command",
+                        output.directory, *cause);
+    }
     std::optional<std::string> cause = find_running_step_writer(output, requester_pid);
     if (!cause && !activity.has_writable_files &&
         now - activity.last_change_time < get_quiet_period(activity, request_time, requester_pid)) {

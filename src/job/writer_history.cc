@@ -1,14 +1,10 @@
 #include "job/writer_history.h"
 
-#include <poll.h>
-#include <sys/ioctl.h>
-#include <sys/syscall.h>
-
-#include <array>
-#include <csignal>
+#include <unistd.h>
 
 #include "net/boot_clock.h"
 #include "os/mount_users.h"
+#include "os/process_exit.h"
 #include "os/process_status.h"
 
 namespace ramvol {
@@ -16,23 +12,6 @@ namespace {
 
 // A record reads /proc, so a thread gets at most one in this time.
 constexpr Duration kWriterRecordInterval = 100ms;
-
-bool has_process_exited(const FileDescriptor& pidfd) {
-  pollfd descriptor{pidfd.get(), POLLIN};
-  return poll(&descriptor, 1, /*timeout=*/0) > 0;
-}
-
-// Since Linux 6.15, PIDFD_GET_INFO has the wait status of a process that has been reaped.
-bool was_reaped_after_sigkill(const FileDescriptor& pidfd) {
-  constexpr std::uint64_t kExitMask = 1U << 3;
-  struct {
-    std::uint64_t mask = kExitMask;
-    std::array<std::uint32_t, 13> other_fields{};
-    std::int32_t wait_status = 0;
-  } info;
-  return ioctl(pidfd.get(), _IOWR(0xFF, 11, info), &info) == 0 && (info.mask & kExitMask) != 0 &&
-         info.wait_status == SIGKILL;
-}
 
 }  // namespace
 
@@ -61,6 +40,9 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
   record_process(status ? status->process_id : thread_id, now);
+  if (status) {
+    container_writers_.record_writer(*status);
+  }
   // A runner of steps, such as sshd, starts each in a new session, and outlives it.
   while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
     const pid_t child_session_id = status->session_id;
@@ -70,6 +52,7 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
     }
     recent_ids_.insert(status->process_id);
     record_process(status->process_id, now);
+    container_writers_.record_writer(*status);
   }
 }
 
@@ -83,30 +66,38 @@ void WriterHistory::record_process(pid_t process_id, Time now) {
                    [](const auto& entry) { return has_process_exited(entry.second); });
     prune_count_ = step_processes_.size() + 16;
   }
-  if (FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
-      pidfd.is_valid()) {
+  if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
     step_processes_[process_id] = std::move(pidfd);
   }
 }
 
 // A step stops its own processes with SIGTERM, and reports the failure of those that it runs.
 void WriterHistory::record_close(pid_t thread_id) {
+  container_writers_.record_close(thread_id);
   if (step_processes_.empty()) {
     return;
   }
   const std::optional<ProcessStatus> status = read_process_status(thread_id);
   const auto process = step_processes_.find(status ? status->process_id : thread_id);
   if (process != step_processes_.end() && !acknowledged_ids_.contains(process->first) &&
-      ((status && (status->pending_signals & get_signal_mask(SIGKILL)) != 0) ||
-       was_reaped_after_sigkill(process->second))) {
+      was_process_killed(thread_id, process->second)) {
     killed_writer_id_ = process->first;
   }
+}
+
+std::optional<std::string> WriterHistory::find_container_interruption() {
+  const std::optional<std::string> writer = container_writers_.find_killed_writer();
+  return writer ? std::optional(*writer +
+                                " had changed it, and got SIGKILL when its container ended; let "
+                                "the container's command wait for that process")
+                : std::nullopt;
 }
 
 void WriterHistory::acknowledge_step_writers() {
   const std::vector<pid_t> ids = list_step_writers();
   acknowledged_ids_.insert(ids.begin(), ids.end());
   killed_writer_id_ = 0;
+  container_writers_.clear_killed_writer();
 }
 
 void WriterHistory::record_lost_changes(Time earliest_time) {

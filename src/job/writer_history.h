@@ -9,12 +9,15 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "job/container_writers.h"
 #include "job/descendant_record.h"
 
 namespace ramvol {
 
 class WriterHistory {
  public:
+  explicit WriterHistory(EventLoop& loop) : container_writers_(loop) {}
+
   // Must precede the first change, and list_step_writers().
   void start_tracking_steps();
 
@@ -35,6 +38,8 @@ class WriterHistory {
   [[nodiscard]] std::vector<pid_t> list_step_writers() const;
   // Returns one of those writers that SIGKILL has ended with a file open, or 0.
   [[nodiscard]] pid_t get_killed_writer_id() const { return killed_writer_id_; }
+  // Returns why the directory may be incomplete, if the end of a container has killed a writer.
+  std::optional<std::string> find_container_interruption();
   // The user has been told of that writer, and to end those that run. So their kills count no more.
   void acknowledge_step_writers();
 
@@ -52,6 +57,7 @@ class WriterHistory {
   // When each writer that had exited before its record can have made changes.
   absl::flat_hash_map<pid_t, Interval> unknown_writers_;
   Interval lost_changes_;
+  ContainerWriters container_writers_;
   // The threads and processes that need no further record until recent_expiry_time_.
   absl::flat_hash_set<pid_t> recent_ids_;
   Time recent_expiry_time_;

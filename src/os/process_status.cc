@@ -50,13 +50,17 @@ std::optional<ProcessStatus> read_process_status(pid_t thread_id) {
   const auto parse_number = [&text](std::string_view name, int base) {
     return parse_status_number(find_status_values(text, name), base);
   };
-  const pid_t process_id = parse_namespaced_id(find_status_values(text, "NStgid"));
+  const std::string_view process_ids = find_status_values(text, "NStgid");
+  const pid_t process_id = parse_namespaced_id(process_ids);
   if (process_id == 0) {
     return std::nullopt;
   }
   return ProcessStatus{.name = std::string(find_status_values(text, "Name")),
                        .is_zombie = find_status_values(text, "State").starts_with('Z') &&
                                     parse_number("Threads", 10) <= 1,
+                       .has_memory = !find_status_values(text, "VmSize").empty(),
+                       .is_in_inner_namespace = process_ids.find('\t') != std::string_view::npos,
+                       .is_namespace_init = process_ids == "1" || process_ids.ends_with("\t1"),
                        .parent_id = static_cast<pid_t>(parse_number("PPid", 10)),
                        .process_id = process_id,
                        .session_id = parse_namespaced_id(find_status_values(text, "NSsid")),

@@ -73,7 +73,8 @@ StagedDirectory::StagedDirectory(JobDirectoryContext context, std::unique_ptr<St
     : context_(std::move(context)),
       mount_(std::move(mount)),
       monitor_(std::move(monitor)),
-      idle_refusals_(std::move(refusals)) {
+      idle_refusals_(std::move(refusals)),
+      writers_(context_.mount.loop) {
   if (context_.is_step_output) {
     writers_.start_tracking_steps();
   }

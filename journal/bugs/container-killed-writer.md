@@ -1,0 +1,21 @@
+# The end of a container killed a writer, and its output was published
+
+**Found by** an independent, model-run tester, who ran the documented `tar -cf >(xz > out/a.tar.xz)` inside the documented bwrap recipe.
+
+**Symptom.** The truncated archive was published or sealed with exit code 0, in 12 of 12 runs. `unshare --pid --fork` did the same.
+
+**Cause.** The kernel kills all processes of a PID namespace when its first one exits, and reaps them there. The supervisor only learns of orphans.
+
+**Fix.** `ContainerWriters` keeps a pidfd of each writer in an inner namespace. The job fails if SIGKILL ends one while the first process is exiting. The recipe has lost `--die-with-parent`, so bwrap's own first process waits for the compressor, and that job succeeds.
+
+| Option | Result |
+|---|---|
+| Count every SIGKILL of a writer in a container | Rejected by reasoning: a test runner that kills its servers, whose logs are in the output, would fail only in a container |
+| Order the exits by their pidfds | Impossible: the pidfd of the first process always becomes readable last |
+| Check whether the first process still has its memory when the writer's exit is seen | Chosen. It releases that before it kills the others |
+
+**Cost.** One descriptor for each running writer in a container. A `kill -9` in a container's last milliseconds can fail a complete job, unless the writer had a file open on a FUSE mount and the command waited for it.
+
+**Still open.** A process that has changed nothing is not watched. A staged output learns of a writer only from an event, which can arrive after the writer is reaped. Before Linux 6.15 a reaped process has no exit status. Caches are exempt, because the daemons of build tools usually end like this.
+
+**Test.** `tests/system/test_run_containers.py`.

@@ -1,0 +1,50 @@
+// The writers of one directory that run in an inner PID namespace, as in a container.
+//
+// When the first process of such a namespace exits, the kernel kills all others, and reaps them
+// there. So they never become orphans of the job's supervisor, which could wait for them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "net/event_loop.h"
+#include "os/process_status.h"
+
+namespace ramvol {
+
+class ContainerWriters {
+ public:
+  explicit ContainerWriters(EventLoop& loop) : loop_(loop) {}
+  ContainerWriters(const ContainerWriters&) = delete;
+  ContainerWriters& operator=(const ContainerWriters&) = delete;
+  ~ContainerWriters();
+
+  // `process`, or one of its descendants, has changed the directory.
+  void record_writer(const ProcessStatus& process);
+  // `thread_id` has closed a writable file. It may have exited.
+  void record_close(pid_t thread_id);
+
+  // Returns "process=NAME pid=ID" for a writer that the end of its namespace has killed.
+  std::optional<std::string> find_killed_writer();
+  void clear_killed_writer() { killed_writer_.reset(); }
+
+ private:
+  struct Writer {
+    FileDescriptor pidfd;
+    pid_t init_id = 0;  // The first process of its namespace.
+    std::string name;
+  };
+
+  // Returns 0 if that process is no ancestor, as after `docker exec`.
+  [[nodiscard]] pid_t find_init_id(const ProcessStatus& process) const;
+  void record_exit(pid_t process_id, pid_t thread_id);
+
+  EventLoop& loop_;
+  absl::flat_hash_map<pid_t, Writer> writers_;  // Those that have not exited.
+  std::optional<std::string> killed_writer_;
+};
+
+}  // namespace ramvol

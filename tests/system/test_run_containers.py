@@ -1,0 +1,79 @@
+"""The end of a container kills its processes, which may be writing the job's output."""
+
+import shlex
+import subprocess
+
+import pytest
+
+from harness.files import get_kernel_version, requires_root
+from harness.known_issues import mark_known_issue
+from harness.processes import pause_processes
+from harness.waiting import wait_until
+from test_mount_steps import mount_private_directory, with_and_without_staging
+from test_run_completion import STRICT_KINDS, Job, start_jobs
+from test_run_descendants import UNTIL_READY
+
+pytestmark = requires_root
+
+HAS_EXIT_INFO = get_kernel_version() >= (6, 15)
+requires_exit_info = pytest.mark.skipif(not HAS_EXIT_INFO, reason="needs Linux 6.15")
+OPEN_WRITER = "(exec > $0/a; echo first; touch ready; exec sleep 600)"
+SLEEPING_WRITER = "(echo first > $0/a; touch ready; sleep 600; echo second > $0/b)"
+# A staged directory learns of a writer only after its change.
+UNTIL_NOTICED = f"{UNTIL_READY}; sleep 2"
+MESSAGE = "got SIGKILL when its container ended"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "3GiB")
+
+
+def format_container(script):
+    return f'unshare --pid --fork sh -c {shlex.quote(script)} "$0"'
+
+
+def test_writer_that_ends_with_its_container_prevents_the_seal(cluster):
+    script = format_container(f"{OPEN_WRITER} & {UNTIL_NOTICED}")
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS if HAS_EXIT_INFO else ("seal",)):
+        job.assert_incomplete(MESSAGE)
+
+
+@requires_exit_info
+def test_sleeping_writer_that_ends_with_its_container_prevents_the_seal(cluster):
+    script = format_container(f"{SLEEPING_WRITER} & {UNTIL_NOTICED}")
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete(MESSAGE)
+
+
+@pytest.mark.parametrize("script", [
+    f"{OPEN_WRITER} & {UNTIL_READY}; kill -KILL $!; wait; sleep 2",
+    f"{OPEN_WRITER} & {UNTIL_READY}; kill $!",
+    "sleep 600 & (echo first > $0/a)",
+], ids=["killed-by-the-command", "terminated-by-the-command", "no-writer"])
+def test_container_may_end_other_processes(cluster, script):
+    for job in start_jobs(cluster, format_container(script), kinds=STRICT_KINDS):
+        job.assert_complete(b"first\n")
+
+
+@requires_exit_info
+@with_and_without_staging
+def test_publish_is_refused_once_after_the_end_of_a_container(cluster, size, tmp_path):
+    script = format_container(f"{SLEEPING_WRITER} & {UNTIL_NOTICED}")
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        subprocess.run(["sh", "-c", script, directory], cwd=tmp_path, check=True)
+        result = cluster.run("unmount", directory, "--publish", check=False)
+        assert result.returncode == 1 and MESSAGE in result.stderr.decode()
+        cluster.run("unmount", directory, "--publish")
+
+
+@pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
+@mark_known_issue("a staged output cannot identify a writer that has already been reaped",
+                  failure="assert (0, True) ==")
+def test_writer_that_ends_with_its_container_unseen_prevents_the_publication(cluster):
+    container = format_container(f"{OPEN_WRITER} & {UNTIL_READY}")
+    job = Job(cluster, "staged", f"echo $$; cat; {container}")
+    wait_until(job.log_path.read_text, "the command had started")
+    with pause_processes([job.process]):
+        job.finish_command()
+    job.assert_incomplete(MESSAGE)
