@@ -163,8 +163,14 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
   if (access && (is_renewal_poll || request->type == RequestType::kCachedRead)) {
     const CachedReadRequest input{connection_id, principal, *request,
                                   find_presented_key(principal, *request, frame.body), trailer};
-    return is_renewal_poll ? node_cache_.get_renewal_service().handle_poll(input)
-                           : node_cache_.handle_client_read(input);
+    if (!is_renewal_poll) {
+      node_cache_.handle_client_read(input);
+    } else if (const auto tenant_id = node_cache_.get_renewal_service().handle_poll(input)) {
+      audit_log_.record_event(
+          principal.claims,
+          {.action = "attach_reader", .tenant_id = *tenant_id, .volume_id = request->volume_id});
+    }
+    return;
   }
   Replica* replica = access ? replicas_.activate_replica(request->volume_id) : nullptr;
   if (replica != nullptr && replica->get_store().identity->replica_id == request->replica_id) {
@@ -193,7 +199,11 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
                              {get_record_bytes(response)}, {});
 }
 
+// A forwarded renewal has no role. Its node records the readers that attach through it.
 void FrameRouter::record_attach(const Requester& requester, const ReplicaStore& store) {
+  if (requester.role == Role::kNone) {
+    return;
+  }
   const VolumeId volume_id = store.identity->volume_id;
   audit_log_.record_event(
       {.role = requester.role, .token_id = requester.token_id, .volume_id = volume_id},
@@ -217,10 +227,12 @@ void FrameRouter::handle_forwarded_renewal(ConnectionId connection_id, Bytes bod
                               to_string_view(body));
   if (Replica* replica = is_allowed ? replicas_.activate_replica(renewal->volume_id) : nullptr) {
     CallTag tag = renewal->tag;
-    tag.channel_id =
-        static_cast<std::uint64_t>(replica->get_store().identity->parameters.ttl.count());
+    tag.channel_id = get_value(replica->get_store().tenant_id);
     return replica->handle_request(
-        {.connection_id = connection_id, .tag = tag, .has_read_only_token = true},
+        {.connection_id = connection_id,
+         .tag = tag,
+         .asks_for_parameters = true,
+         .has_read_only_token = true},
         {.volume_id = renewal->volume_id, .type = RequestType::kRenewReader}, {}, {});
   }
   const ClientResponse response{.tag = renewal->tag,

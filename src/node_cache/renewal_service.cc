@@ -26,7 +26,7 @@ std::optional<std::uint64_t> RenewalService::find_or_add_renewal(const RenewalKe
   return renewal_ids_[key] = last_renewal_id_;
 }
 
-void RenewalService::handle_poll(const CachedReadRequest& input) {
+std::optional<TenantId> RenewalService::handle_poll(const CachedReadRequest& input) {
   const auto send_response = [&](Verdict verdict, ClientResponse response = {},
                                  Bytes configuration = {}, Bytes age = {}, Bytes ttl = {}) {
     response.tag = input.request.tag;
@@ -46,23 +46,30 @@ void RenewalService::handle_poll(const CachedReadRequest& input) {
                 {input.request.volume_id, principal.claims.token_id, *replica_nodes})
           : std::nullopt;
   if (!renewal_id) {
-    return send_response(Verdict::kInvalid);
+    send_response(Verdict::kInvalid);
+    return std::nullopt;
   }
   const Time now = runtime_.get_time();
   Renewal& renewal = renewals_.at(*renewal_id);
   renewal.volume_key = input.volume_key;
   renewal.ticket = principal.ticket;
   renewal.poll_time = now;
+  const bool is_attach = (input.request.flags & kAttachPollFlag) != 0;
   if (now - kRenewalInterval < renewal.confirmed_time) {
     send_response(NodeRenewalVerdict::kConfirmed, renewal.response,
                   get_record_bytes(renewal.configuration),
                   get_record_bytes(now - renewal.confirmed_time), get_record_bytes(renewal.ttl));
-  } else if (*renewal_id > previous_renewal_id && (input.request.flags & kAttachPollFlag) != 0) {
+    return is_attach && renewal.response.has_flag(ClientResponse::kIsSealed)
+               ? std::optional(renewal.tenant_id)
+               : std::nullopt;
+  }
+  if (*renewal_id > previous_renewal_id && is_attach) {
     // Most volumes have one reader, whose own request is cheaper than one to every voter.
     send_response(NodeRenewalVerdict::kDelegated);
   } else {
     send_response(advance_renewal(*renewal_id, renewal, input.connection_id));
   }
+  return std::nullopt;
 }
 
 // A reader may reach a group that this node does not, but one attempt for all of them is enough.
@@ -138,7 +145,8 @@ void RenewalService::handle_link_frame(Incarnation /*node*/, const Frame& frame)
       .flags = static_cast<std::uint8_t>(response->flags & ClientResponse::kIsSealed),
       .feature_level = response->feature_level};
   renewal.configuration = consume_configuration(trailer).value_or(Configuration{});
-  renewal.ttl = Duration(static_cast<Duration::rep>(response->tag.channel_id));
+  renewal.ttl = consume_record<VolumeParameters>(trailer).value_or(VolumeParameters{}).ttl;
+  renewal.tenant_id = TenantId{response->tag.channel_id};
   renewal.due_time.reset();
   renewal.next_send_time = {};
   renewal.is_denied = false;

@@ -16,8 +16,9 @@ class RenewalService final : private LinkListener {
   RenewalService(Runtime& runtime, FlowController& flow, NodeDirectory& directory)
       : runtime_(runtime), directory_(directory), links_(runtime, flow, *this, {}, std::nullopt) {}
 
-  // For a kPollNodeRenewal. Answers at once.
-  void handle_poll(const CachedReadRequest& input);
+  // For a kPollNodeRenewal. Answers at once. Returns the volume's tenant if the answer attaches a
+  // new reader.
+  std::optional<TenantId> handle_poll(const CachedReadRequest& input);
 
   Time poll_links(Time now) { return links_.poll(now); }
   void erase_idle_renewals();
@@ -38,9 +39,10 @@ class RenewalService final : private LinkListener {
     std::string ticket;
     Time poll_time{};                   // Of the latest poll.
     Time confirmed_time = Time::min();  // The send time of the latest confirmed renewal.
-    ClientResponse response;            // These three are from that confirmation.
+    ClientResponse response;            // These four are from that confirmation.
     Configuration configuration;
     Duration ttl{};
+    TenantId tenant_id{};
 
     // The rest applies from the first poll that finds a renewal due until its confirmation.
     std::optional<Time> due_time;

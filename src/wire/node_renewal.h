@@ -26,7 +26,7 @@ inline constexpr Duration kNodeRenewalPollInterval = 500ms;
 
 // The body of a kForwardedRenewal. It is followed by the reader's ticket, or by nothing if the
 // reader holds the cluster secret. The replica answers it like a kRenewReader, with the
-// nanoseconds of the volume's ttl as the tag's channel_id.
+// volume's parameters, and its tenant as the tag's channel_id.
 struct ForwardedRenewal {
   CallTag tag;
   VolumeId volume_id{};

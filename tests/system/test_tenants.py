@@ -266,6 +266,23 @@ def test_monitor_on_another_address_names_no_volume_of_a_blocked_drain(start_clu
     assert "private-volume" in cluster.run_json("status")["rebuild"]["blocked_reason"]
 
 
+def test_the_audit_log_has_each_reader_of_a_sealed_volume(start_cluster):
+    cluster = start_cluster(3)
+    tenant = create_tenant(cluster, "red")
+    run_job(tenant, "--volume", "output", "true")
+    tenant.run("volume", "seal", "output")
+    for _ in range(8):
+        run_job(tenant, "--volume", "output", "true", ":ro")
+
+    def list_attaches():
+        return [event for event in read_audit_events(cluster) if event["action"] == "attach_reader"]
+
+    wait_until(lambda: len(list_attaches()) >= 8, "the log had 8 attaches")
+    assert {(event["credential"], event["tenant_id"]) for event in list_attaches()} == {
+        ("cluster-secret", str(get_tenant(cluster, "red")["tenant_id"]))
+    }
+
+
 def test_the_audit_log_names_who_changed_what_and_who_was_refused(start_cluster):
     cluster = start_cluster(3)
     create_tenant(cluster, "red")

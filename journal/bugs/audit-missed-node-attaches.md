@@ -1,0 +1,11 @@
+# The audit log missed readers that attached through their node
+
+**Found by** an independent, model-run tester. No release had it.
+
+**Symptom.** Twenty readers of a sealed volume left one `attach_reader` line.
+
+**Cause.** Only a replica wrote that line, and a reader that takes its node's renewal as its attachment asks no replica.
+
+**Fix.** The node writes the line when it answers such a poll. A replica's answer to a forwarded renewal now names the volume's tenant.
+
+**Test.** `test_the_audit_log_has_each_reader_of_a_sealed_volume`.
