@@ -104,8 +104,9 @@ Result<void> link_nested_requests(std::vector<MountRequest>& requests) {
       }
       if (geteuid() != 0) {
         return make_error(ErrorCode::kInvalidArgument,
-                          "the directories {} and {} overlap, which needs root; let the command "
-                          "start another `ramvol run` for the inner one",
+                          "the directories {} and {} overlap, which needs root; run the job "
+                          "under `unshare --map-root-user --mount`, and let its command start "
+                          "another `ramvol run` for the inner one",
                           directory, inner.options.directory);
       }
       inner.outer_directory = std::max(inner.outer_directory, directory);

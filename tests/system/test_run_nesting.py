@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.files import requires_root
+from harness.files import PROVIDE_FUSE, requires_root
 from harness.front_ends import is_mounted
+from harness.private_mounts import NOBODY
 from harness.processes import kill_processes, pause_processes, wait_for_exit
 from harness.programs import EXIT_CODES, RAMVOL, assert_error, run_command
 from harness.waiting import wait_until
@@ -123,3 +124,24 @@ def test_paused_job_does_not_block_a_job_inside_its_directory(cluster, tmp_path)
     finally:
         finish_job(job)
         waiter.wait(30)
+
+
+@requires_root
+def test_user_nests_two_jobs_in_a_user_namespace(cluster):
+    cluster.directory.chmod(0o755)
+    home = cluster.make_path("home")
+    home.mkdir()
+    shutil.copy(RAMVOL, home)
+    cluster.run("tenant", "create", "red", "--quota", "1GiB")
+    shutil.copy(cluster.issue_token("--tenant", "red")[0].config_path, home / "job.toml")
+    run_command("chown", "-R", NOBODY, home)
+    run = ("./ramvol", "run", "--config", "job.toml", "--size", "8MiB")
+    run_command(
+        *PROVIDE_FUSE, "setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups",
+        "unshare", "--map-root-user", "--mount", *run, "--output", "outer:out", "--",
+        *run, "--output", "inner:out/inner", "--", "touch", "out/a", "out/inner/b", cwd=home,
+    )
+    for name, expected_names in (("outer", b"a\ninner\n"), ("inner", b"b\n")):
+        mount = ("--volume", f"{name}:{home}/out:ro")
+        result = cluster.use_tenant("red").run("run", *mount, "--", "ls", home / "out")
+        assert result.stdout == expected_names
