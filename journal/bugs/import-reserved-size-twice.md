@@ -11,3 +11,11 @@
 **Cost.** The tenant's `reserved_bytes` can exceed its quota until the parent has shrunk.
 
 **Test.** `Quota.CountsOnlyThePagesOfAParentWhoseReplicaHasNotReportedTheSeal`.
+
+## The files still count beside the size
+
+**Open.** Another independent, model-run tester exported a volume of 60 MiB with 50 MiB of files from a tenant with 100 MiB, and could not import it again. The import evicted two keys, read the whole stream, and then failed.
+
+The charge is true: the layer's pages stay in memory while the clone may write its whole size. To avoid both, the root would have to publish an unsealed output, and the importer would have to leave a volume that a writer can continue. Neither was built. The docs now state the room that it needs.
+
+**Test.** `test_writable_import_fits_a_quota_that_holds_its_size` is expected to fail.

@@ -82,6 +82,13 @@ def test_archive_of_gnu_tar_with_a_zeroed_last_header_imports_nothing(cluster, t
     assert_error(cluster.run(*arguments, input=damaged_archive, check=False), "invalid_argument")
 
 
+@mark_known_issue("a writable import needs room for its files beside its size", failure="no_space")
+def test_writable_import_fits_a_quota_that_holds_its_size(cluster, tmp_path):
+    cluster.run("tenant", "create", "red", "--quota", "10MiB")
+    archive = create_random_archive(tmp_path / "source", 5, MIB)
+    cluster.use_tenant("red").run("volume", "import", "v", "--size", "8MiB", input=archive)
+
+
 def test_bad_archive_imports_nothing(cluster, tmp_path):
     archive = create_random_archive(tmp_path / "tree", 4, MIB)
     end_marker_offset = (len(archive.rstrip(b"\0")) + 511) // 512 * 512
