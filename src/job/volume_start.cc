@@ -15,11 +15,13 @@ namespace {
 // Returns whether the volume of `earlier` must be attached before that of `later` is requested. A
 // job that is refused must leave no new named volume, and two jobs must not each get one of the
 // volumes that both write. A job that waits for a volume should then clone a recent version, and
-// hold no space meanwhile.
+// hold no space meanwhile. An output must replace no volume that is later than the job's inputs.
 bool must_precede(const MountRequest& earlier, const MountRequest& later) {
   const bool is_named_writer = !later.is_private() && !later.is_read_only;
-  return is_named_writer || (!earlier.is_private() && (earlier.busy_timeout > 0s ||
-                                                       earlier.volume_name == later.volume_name));
+  const bool is_replacement = earlier.output && earlier.output->replaces_existing;
+  return is_named_writer || is_replacement ||
+         (!earlier.is_private() &&
+          (earlier.busy_timeout > 0s || earlier.volume_name == later.volume_name));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """A job requests its volumes together, and publishes them together, without changing the order."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -97,6 +98,25 @@ def test_cache_leaves_the_last_space_to_the_other_volumes(cluster, options):
     job = Job(cluster.use_tenant("team"), "artifact", *options, *volumes)
     assert job.finish() == (0, True, False)
     assert "key=deps is an empty local directory" in job.log_path.read_text()
+
+
+def test_job_reads_its_input_only_after_the_root_has_chosen_the_volume_to_replace(cluster):
+    assert Job(cluster).finish()[:2] == (0, True)
+    follower_name = max(set(get_follower_names(cluster)) - {cluster.get_leader("artifact")})
+    with cluster.pause_daemons(follower_name):  # Each creation waits for it.
+        process, log_path = cluster.spawn(
+            "run", "--output", f"artifact:{cluster.make_path('out')}:replace,size=8MiB",
+            "--volume", f"artifact:{cluster.make_path('in')}:ro", "--", "true")
+        time.sleep(1)
+    assert process.wait(60) == 0, log_path.read_text()
+
+    def list_actions():  # Each line starts with its time.
+        logs = "".join(path.read_text() for path in cluster.directory.glob("node-*.log"))
+        return re.findall(r"action=(\w+) result=ok", "\n".join(sorted(logs.splitlines())))
+
+    wait_until(lambda: list_actions().count("publish_output") == 2, "the log was complete")
+    actions = list_actions()
+    assert actions[:actions.index("attach_reader")].count("create_output") == 2
 
 
 def test_output_that_exists_leaves_no_clone(cluster):
