@@ -199,11 +199,7 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
                              {get_record_bytes(response)}, {});
 }
 
-// A forwarded renewal has no role. Its node records the readers that attach through it.
 void FrameRouter::record_attach(const Requester& requester, const ReplicaStore& store) {
-  if (requester.role == Role::kNone) {
-    return;
-  }
   const VolumeId volume_id = store.identity->volume_id;
   audit_log_.record_event(
       {.role = requester.role, .token_id = requester.token_id, .volume_id = volume_id},
@@ -232,7 +228,8 @@ void FrameRouter::handle_forwarded_renewal(ConnectionId connection_id, Bytes bod
         {.connection_id = connection_id,
          .tag = tag,
          .asks_for_parameters = true,
-         .has_read_only_token = true},
+         .has_read_only_token = true,
+         .is_forwarded = true},
         {.volume_id = renewal->volume_id, .type = RequestType::kRenewReader}, {}, {});
   }
   const ClientResponse response{.tag = renewal->tag,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "wire/replacement_marker.h"
 #include "wire/volume_state.h"
 
 namespace ramvol {
@@ -55,6 +56,12 @@ std::optional<TenantId> RenewalService::handle_poll(const CachedReadRequest& inp
   renewal.ticket = principal.ticket;
   renewal.poll_time = now;
   const bool is_attach = (input.request.flags & kAttachPollFlag) != 0;
+  // Most volumes have one reader, whose own request is cheaper than one to every voter. The
+  // replicas of a replaced volume refuse a new reader.
+  if (is_attach && (*renewal_id > previous_renewal_id || renewal.ttl == kReplacedVolumeTtl)) {
+    send_response(NodeRenewalVerdict::kDelegated);
+    return std::nullopt;
+  }
   if (now - kRenewalInterval < renewal.confirmed_time) {
     send_response(NodeRenewalVerdict::kConfirmed, renewal.response,
                   get_record_bytes(renewal.configuration),
@@ -63,12 +70,7 @@ std::optional<TenantId> RenewalService::handle_poll(const CachedReadRequest& inp
                ? std::optional(renewal.tenant_id)
                : std::nullopt;
   }
-  if (*renewal_id > previous_renewal_id && is_attach) {
-    // Most volumes have one reader, whose own request is cheaper than one to every voter.
-    send_response(NodeRenewalVerdict::kDelegated);
-  } else {
-    send_response(advance_renewal(*renewal_id, renewal, input.connection_id));
-  }
+  send_response(advance_renewal(*renewal_id, renewal, input.connection_id));
   return std::nullopt;
 }
 

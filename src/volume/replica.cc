@@ -55,9 +55,9 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
   if (request.writer_term == WriterTerm{} && request.type != RequestType::kProbe) {
     reader_activity_time_ = now;
   }
-  // Only an attach asks for the parameters. A replaced volume keeps its readers, and gets no more.
+  // A replaced volume keeps its readers, and gets no more.
   if ((store_.identity->parameters.is_deleted != 0 && needs_attachment(request.type)) ||
-      (store_.identity->parameters.ttl == kReplacedVolumeTtl && requester.asks_for_parameters)) {
+      (store_.identity->parameters.ttl == kReplacedVolumeTtl && requester.is_attach())) {
     return responder_.send_response(requester, Verdict::kRetired);
   }
   if (store_.identity->parameters.ttl == kPartialCopyTtl && needs_complete_copy(request)) {
@@ -214,7 +214,7 @@ void Replica::handle_read(ReadQueue& queue, const Requester& requester,
     read_time_ = raft_.get_state().get_group_time();
     // A read without extents may only be an operator's inspection.
     if (&queue == &read_queue_ && request.writer_term == WriterTerm{} &&
-        (request.extent_count > 0 || requester.asks_for_parameters) &&
+        (request.extent_count > 0 || requester.is_attach()) &&
         !excludes_readers(store_.identity->parameters, store_.get_volume_state())) {
       raft_.get_state().record_reader(read_time_);
     }

@@ -15,7 +15,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
   const RaftState& raft_state = raft_.get_state();
   const ReplicaStore& store = raft_state.store;
   if (verdict == Verdict::kOk &&
-      (requester.is_grant || requester.is_seal || requester.asks_for_parameters) &&
+      (requester.is_grant || requester.is_seal || requester.is_attach()) &&
       context_.attach_observer) {
     context_.attach_observer(requester, store);
   }

@@ -20,6 +20,9 @@ namespace ramvol {
 
 // Where a response goes. Without a connection, the request came from this daemon's control plane.
 struct Requester {
+  // Of a client's requests, only an attach asks for the parameters.
+  [[nodiscard]] bool is_attach() const { return asks_for_parameters && !is_forwarded; }
+
   ConnectionId connection_id{};
   CallTag tag;
   std::uint64_t configuration_version = 0;
@@ -32,6 +35,7 @@ struct Requester {
   bool is_seal = false;
   Role role = Role::kNone;
   TokenId token_id = kNoToken;
+  bool is_forwarded = false;  // A node renews for its readers.
 };
 
 struct VolumeContext {

@@ -153,8 +153,7 @@ void ReadQueue::serve_read(const PendingRead& read, std::uint8_t flags) {
   // An inspection of the group has no extents, and does not ask for the parameters as an attach
   // does.
   if (request.writer_term == WriterTerm{} && excludes_readers(store_.identity->parameters, state) &&
-      (request.extent_count > 0 || requester.asks_for_parameters ||
-       request.type != RequestType::kRead)) {
+      (request.extent_count > 0 || requester.is_attach() || request.type != RequestType::kRead)) {
     mark_rare_branch("volume.private_read");
     responder_.send_response(requester, Verdict::kBusy, {}, {}, flags);
     return;

@@ -102,6 +102,23 @@ TEST_F(NodeRenewals, KeepAVolumeWithoutAnyRemoteConnectionOfItsReaders) {
   EXPECT_LE(forwarded_count, 11 * 3) << "one for each interval and replica";
 }
 
+TEST_F(NodeRenewals, KeepAReplacedVolumeOnlyForItsReaders) {
+  SimulatedClient& client = add_local_client(node, red);
+  client.store_volume_key(red.call_root(&RootClient::find_volume, "hot").value());
+  const CreateOutputOptions options{"hot", {kMiB, 15s}, /*replaces_existing=*/true};
+  const VolumeRoute output = red.call_root(&RootClient::create_output, options).value();
+  register_volume(cluster.get_volumes(), output);
+  ASSERT_OK(write_and_release(output.volume_id, "job data"));
+  ASSERT_OK(red.call_root(&RootClient::publish_output, "hot", output.volume_id, 0s));
+
+  cluster.advance_time(40s);
+
+  EXPECT_FALSE(is_retired());
+  EXPECT_THAT(remote_connection_counts, testing::IsEmpty());
+  EXPECT_ERROR(client.start_attach(volume_id, /*is_writer=*/false).wait_for_result(),
+               ErrorCode::kNotFound);
+}
+
 // A second client stands in for the thread of the standby.
 TEST_F(NodeRenewals, AlsoServeTheStandbyOfABlockedReader) {
   SimulatedClient& client = add_local_client(node, red);
