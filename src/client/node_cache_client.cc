@@ -135,6 +135,11 @@ void NodeCacheClient::handle_reply(const Reply& reply) {
   }
   const auto entry = reads_.extract(reply.response.tag.call_id);
   if (!entry) {
+    // A replica's answers would wait for the same link, and the connections to it add to its load.
+    if (reply.response.has_flag(ClientResponse::kIsCongested)) {
+      mark_rare_branch("client.await_congested_node_cache");
+      answer_time_ = congestion_time_ = contact_time_;
+    }
     return;
   }
   answer_time_ = contact_time_;
@@ -187,8 +192,9 @@ void NodeCacheClient::close_connection(Duration bypass_duration) {
 
 void NodeCacheClient::redirect_read(OpenRead read) const {
   mark_rare_branch("client.bypass_node_cache");
+  const Duration start_time = std::max(read.start_time, congestion_time_);
   read.call.spent_time +=
-      std::min(dispatcher_.get_running_time() - read.start_time, kCacheAnswerTimeout);
+      std::min(dispatcher_.get_running_time() - start_time, kCacheAnswerTimeout);
   read.channel->submit_call(std::move(read.call));
 }
 

@@ -79,6 +79,7 @@ class NodeCacheClient final : private ConnectionHandler {
   // Running times of the node's last frame and last answer, or of the end of an idle period.
   Duration contact_time_{};
   Duration answer_time_{};
+  Duration congestion_time_{};  // Of the node's latest notice that it waits for the machine's link.
 };
 
 }  // namespace ramvol

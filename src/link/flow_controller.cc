@@ -224,10 +224,15 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
 
 void FlowController::handle_pong(Peer& peer) {
   const Time now = runtime_.get_time();
-  peer.round_trip_time = now - std::exchange(peer.ping_time, kNever);
+  const Time ping_time = std::exchange(peer.ping_time, kNever);
+  peer.round_trip_time = now - ping_time;
   peer.pong_time = now;
   peer.min_round_trip_time = std::min(peer.min_round_trip_time, peer.round_trip_time);
   if (!peer.is_local || peer.is_remote_control) {
+    if (ping_time >= answered_ping_time_) {
+      answered_ping_time_ = ping_time;
+      link_round_trip_time_ = peer.round_trip_time;
+    }
     const bool is_prompt = limit_.shows_no_queue(peer.round_trip_time);
     totals_.prompt_pong_count += is_prompt ? 1 : 0;
     totals_.queued_pong_count +=
@@ -288,11 +293,21 @@ void FlowController::send_status(Peer& peer, Time now) {
   }
 }
 
+// A queue keeps the order of packets, however long it is. A ping behind a payload needs several of
+// its round trips. With few peers, pings are too rare to show the order.
+bool FlowController::has_loss_evidence(const Peer& peer) const {
+  constexpr int kRoundTripsPerPayload = 4;
+  const Duration margin = tuning_.target_delay + kRoundTripsPerPayload * get_excess_delay();
+  return std::ssize(remote_peers_) <= tuning_.min_attribution_peer_count ||
+         peer.ping_time + margin < answered_ping_time_ ||
+         runtime_.is_retransmitting(peer.connection_id);
+}
+
 void FlowController::record_lost_ping(const Peer& peer, Time now) {
   const auto other_count = std::ranges::count_if(
       remote_peers_, [&](const Peer* other) { return other->machine_ip != peer.machine_ip; });
-  if (loss_attribution_.record_loss(peer.machine_ip, now) ||
-      other_count < tuning_.min_attribution_peer_count) {
+  if (has_loss_evidence(peer) && (loss_attribution_.record_loss(peer.machine_ip, now) ||
+                                  other_count < tuning_.min_attribution_peer_count)) {
     limit_.record_lost_ping(remote_peers_.size(), now);
   } else {
     limit_.record_unattributed_loss(now);
@@ -376,7 +391,10 @@ Time FlowController::poll(Time now) {
     output_budget_.set_backlog(peer->output, output_class);
     input_budget_.set_backlog(peer->input, input_class);
   }
-  if (limit_.take_survey_request() && !remote_peers_.empty()) {
+  // A link that is bounded by its packet rate would otherwise be filled by the pings themselves.
+  if (now - get_excess_delay() >= survey_time_ && limit_.take_survey_request() &&
+      !remote_peers_.empty()) {
+    survey_time_ = now;
     start_survey(now);
   }
   Time next_time = std::min(output_budget_.grant_bytes(limit_.get_bytes(), now),
@@ -413,6 +431,14 @@ bool FlowController::is_stalled(ConnectionId connection_id) const {
   const Peer* peer = find_peer(connection_id);
   return peer != nullptr && peer->ping_time != kNever &&
          runtime_.get_time() - peer->ping_time > 4 * limit_.get_target();
+}
+
+Duration FlowController::get_excess_delay() const {
+  const Time pong_time = answered_ping_time_ + link_round_trip_time_;
+  if (runtime_.get_time() - tuning_.loss_memory >= pong_time) {
+    return {};
+  }
+  return std::max(link_round_trip_time_ - limit_.get_target() - tuning_.target_delay, Duration{});
 }
 
 bool FlowController::has_queued_frames(ConnectionId connection_id) const {

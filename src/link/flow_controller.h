@@ -60,6 +60,9 @@ class FlowController {
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
   // Within loss_memory. is_lossy() needs recent answers, which the worst losses leave out.
   [[nodiscard]] bool was_lossy() const { return was_lossy_; }
+  // Returns by how much the newest answered ping to another machine has taken longer than a typical
+  // buffer explains. A late ping causes others, so that lasts only while the own link delays all.
+  [[nodiscard]] Duration get_excess_delay() const;
   [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_.get_bytes(); }
 
   // Of the traffic that has arrived between this process and other machines.
@@ -144,6 +147,7 @@ class FlowController {
   void send_status(Peer& peer, Time now);
   void handle_status(Peer& peer, const FlowStatus& status);
   void handle_pong(Peer& peer);
+  [[nodiscard]] bool has_loss_evidence(const Peer& peer) const;
   void record_lost_ping(const Peer& peer, Time now);
   void check_ping(Peer& peer, Time now);
   void ping_idle_grant_holders(Time now);
@@ -167,6 +171,10 @@ class FlowController {
   Time lossy_time_ = Time::min();
   Time remote_transfer_time_{};  // When payload bytes last arrived from or at another machine.
   Time grant_check_time_{};      // Of the latest ping_idle_grant_holders().
+  Time survey_time_ = Time::min();
+  // When the newest answered ping to another machine was sent, and its round trip.
+  Time answered_ping_time_ = Time::min();
+  Duration link_round_trip_time_{};
 };
 
 }  // namespace ramvol

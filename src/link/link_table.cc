@@ -75,6 +75,13 @@ ConnectionId LinkTable::find_bypass_connection(Incarnation node) {
   if (link == nullptr || link->control_id == kNoConnection || !is_late(*link)) {
     return kNoConnection;
   }
+  // A copy cannot pass a queue that delays both connections, and would make it longer.
+  const FlowController::State state = flow_.get_state(link->connection_id);
+  const Duration queue_time =
+      std::min(state.round_trip_time, flow_.get_state(link->control_id).round_trip_time);
+  if (!flow_.is_lossy() && state.ping_age < 2 * queue_time) {
+    return kNoConnection;
+  }
   mark_rare_branch("link.use_control_connection");
   link->has_used_control = true;
   return link->control_id;
@@ -618,7 +625,7 @@ void LinkTable::scan_links() {
   ++scan_count_;
   idle_scan_time_ = kNever;
   for (std::size_t index = 0; auto& [node, link] : links_) {
-    if ((index++ == scan_count_ % links_.size() || flow_.is_congested()) &&
+    if ((index++ == scan_count_ % links_.size() || (flow_.is_congested() && flow_.was_lossy())) &&
         link.idle_scan_count <= link_tuning::kMaxReconnectScans) {
       flow_.send_ping(link.connection_id);
     }

@@ -68,7 +68,7 @@ void NodeCache::handle_tick(Time now) {
   tick_time_ = now + node_cache_tuning::kTickInterval;
   directory_.check_timeout();
   peers_.check_timeouts();
-  scheduler_.send_notices();
+  scheduler_.send_notices(peers_.is_delayed_by_own_link());
   if (now >= cleanup_time_) {
     cleanup_time_ = now + 1s;
     permits_.erase_expired_permits();

@@ -50,6 +50,7 @@ void PeerClient::handle_link_frame(Incarnation node, const Frame& frame) {
     constexpr int kAveragedAnswerCount = 64;
     const Duration latency = clock_.get_elapsed() - entry.mapped().start_time;
     mean_latency_ += (latency - mean_latency_) / kAveragedAnswerCount;
+    answer_time_ = clock_.get_elapsed();
     --open_request_count_;
     entry.mapped().callback({*response, trailer, frame.payload});
   }
@@ -70,6 +71,15 @@ void PeerClient::handle_link_event(Incarnation node, LinkEvent event) {
   }
 }
 
+Duration PeerClient::estimate_link_time() const {
+  return node_cache_tuning::kRoundTripsPerFetch * flow_.get_excess_delay();
+}
+
+bool PeerClient::is_delayed_by_own_link() const {
+  return clock_.get_elapsed() - answer_time_ < node_cache_tuning::kCongestedSilenceTimeout &&
+         estimate_link_time() >= node_cache_tuning::kSilenceTimeout;
+}
+
 bool PeerClient::is_late(const Peer& peer) const {
   namespace tuning = node_cache_tuning;
   const Duration now = clock_.get_elapsed();
@@ -77,9 +87,12 @@ bool PeerClient::is_late(const Peer& peer) const {
   const Duration slow_time =
       std::max(tuning::kSlowTimePerTier * (get_value(oldest.request.tier) + 1),
                tuning::kSlowLatencyFactor * mean_latency_);
-  return now - oldest.start_time > slow_time ||
-         now - peer.contact_time >
-             (flow_.is_congested() ? tuning::kCongestedSilenceTimeout : tuning::kSilenceTimeout);
+  const Duration silence_timeout =
+      flow_.is_congested() ? tuning::kCongestedSilenceTimeout : tuning::kSilenceTimeout;
+  // Every other source is behind the same link.
+  const Duration link_time = estimate_link_time();
+  return (now - oldest.start_time > slow_time + link_time && !is_delayed_by_own_link()) ||
+         now - peer.contact_time > silence_timeout + link_time;
 }
 
 // A callback may add a peer, which leaves the iterators of a std::map valid.

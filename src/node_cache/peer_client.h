@@ -51,6 +51,8 @@ class PeerClient final : private LinkListener {
     return links_.find_connection(node) != kNoConnection;
   }
   [[nodiscard]] bool has_open_requests() const { return open_request_count_ > 0; }
+  // Returns whether answers arrive, but wait for this machine's link, as those of a replica would.
+  [[nodiscard]] bool is_delayed_by_own_link() const;
 
   Time poll_links(Time now) { return links_.poll(now); }
   void check_timeouts();
@@ -75,6 +77,7 @@ class PeerClient final : private LinkListener {
   void handle_link_event(Incarnation node, LinkEvent event) override;
 
   void transmit_request(const Peer& peer, const OpenRequest& open_request);
+  [[nodiscard]] Duration estimate_link_time() const;
   [[nodiscard]] bool is_late(const Peer& peer) const;
   void bypass_peer(Peer& peer);
 
@@ -87,6 +90,7 @@ class PeerClient final : private LinkListener {
   std::uint64_t last_request_id_ = 0;
   std::size_t open_request_count_ = 0;
   Duration mean_latency_{};  // A moving average over the answers of all nodes.
+  Duration answer_time_{};   // Of the latest answer.
 };
 
 }  // namespace ramvol

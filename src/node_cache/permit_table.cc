@@ -1,5 +1,6 @@
 #include "node_cache/permit_table.h"
 
+#include "base/coverage.h"
 #include "node_cache/tuning.h"
 
 namespace ramvol {
@@ -35,33 +36,36 @@ void PermitTable::request_permit(const PermitKey& key, const VolumePermit& claim
   NodeCacheRequest request = claim.request;
   request.flags |= NodeCacheRequest::kAsksForPermit;
   const Time expiry_time = runtime_.get_time() + node_cache_tuning::kPermitDuration;
-  peers_.send_request(source->node, request, claim.ticket,
-                      [=, this](const CacheReply& reply) mutable {
-                        Bytes trailer = reply.trailer;
-                        const auto replica_nodes = consume_record<ReplicaNodes>(trailer);
-                        if (reply.response.verdict == CacheVerdict::kOk && replica_nodes) {
-                          auto permit = std::make_shared<VolumePermit>(claim);
-                          permit->request.content_id = reply.response.content_id;
-                          permit->request.tenant_id = reply.response.tenant_id;
-                          permit->request.replica_nodes = *replica_nodes;
-                          permit->stored_bytes = reply.response.stored_bytes;
-                          complete_renewal(key, permit, expiry_time);
-                        } else if (reply.response.verdict == CacheVerdict::kDenied) {
-                          complete_renewal(key, nullptr, Time::min());
-                        } else {
-                          selector.record_failure(*source, !reply.is_bypassed);
-                          request_permit(key, claim, selector);
-                        }
-                      });
+  peers_.send_request(
+      source->node, request, claim.ticket, [=, this](const CacheReply& reply) mutable {
+        Bytes trailer = reply.trailer;
+        const auto replica_nodes = consume_record<ReplicaNodes>(trailer);
+        const bool is_granted = reply.response.verdict == CacheVerdict::kOk && replica_nodes;
+        if (is_granted && runtime_.get_time() >= expiry_time) {
+          // After slow handshakes, or a pause of this node.
+          mark_rare_branch("node_cache.repeat_expired_permit");
+          request_permit(key, claim, selector);
+        } else if (is_granted) {
+          auto permit = std::make_shared<VolumePermit>(claim);
+          permit->request.content_id = reply.response.content_id;
+          permit->request.tenant_id = reply.response.tenant_id;
+          permit->request.replica_nodes = *replica_nodes;
+          permit->stored_bytes = reply.response.stored_bytes;
+          complete_renewal(key, permit, expiry_time);
+        } else if (reply.response.verdict == CacheVerdict::kDenied) {
+          complete_renewal(key, nullptr, Time::min());
+        } else {
+          selector.record_failure(*source, !reply.is_bypassed);
+          request_permit(key, claim, selector);
+        }
+      });
 }
 
-// A read that has arrived after the expiry of this answer, as after a pause of this node, must not
-// use it. So all waiting reads are then refused.
 void PermitTable::complete_renewal(const PermitKey& key, const SharedPermit& permit,
                                    Time expiry_time) {
   const Entry previous = std::exchange(entries_.at(key), {permit, expiry_time});
   for (const PermitCallback& callback : previous.callbacks) {
-    callback(runtime_.get_time() < expiry_time ? permit : nullptr);
+    callback(permit);
   }
 }
 

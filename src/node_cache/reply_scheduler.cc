@@ -78,7 +78,7 @@ void ReplyScheduler::send_replies() {
   queue_order_.insert(queue_order_.begin(), blocked_keys.begin(), blocked_keys.end());
 }
 
-void ReplyScheduler::send_notices() {
+void ReplyScheduler::send_notices(bool is_congested) {
   const Time now = runtime_.get_time();
   for (auto& [connection_id, connection] : connections_) {
     if (now < connection.notice_time) {
@@ -86,8 +86,10 @@ void ReplyScheduler::send_notices() {
     }
     connection.notice_time = now + kCacheNoticeInterval;
     if (connection.sender == Sender::kClient) {
-      runtime_.send(connection_id, FrameType::kClientResponse,
-                    {get_record_bytes(ClientResponse{.verdict = Verdict::kRetry})}, {});
+      const ClientResponse notice{
+          .verdict = Verdict::kRetry,
+          .flags = is_congested ? ClientResponse::kIsCongested : std::uint8_t{}};
+      runtime_.send(connection_id, FrameType::kClientResponse, {get_record_bytes(notice)}, {});
     } else {
       runtime_.send(connection_id, FrameType::kCacheResponse,
                     {get_record_bytes(NodeCacheResponse{})}, {});

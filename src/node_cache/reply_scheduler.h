@@ -52,7 +52,8 @@ class ReplyScheduler {
   void add_reply(Reply reply);
   // Call it in every poll, and flush before the ChunkStore or the segment changes.
   void send_replies();
-  void send_notices();
+  // With `is_congested`, the time until a notice does not count against a client's timeouts.
+  void send_notices(bool is_congested);
 
  private:
   struct OpenConnection {

@@ -33,6 +33,9 @@ inline constexpr Duration kCongestedSilenceTimeout = 2s;  // While this machine'
 // kSlowLatencyFactor times the mean of all answers. If all nodes are slow, a bypass only adds load.
 inline constexpr Duration kSlowTimePerTier = 1s;
 inline constexpr int kSlowLatencyFactor = 4;
+// Both timeouts grow by this many round trips of the node's own link: the handshakes of TCP, TLS
+// and the link with a repeated SYN, the request, and the credit for its answer.
+inline constexpr int kRoundTripsPerFetch = 8;
 inline constexpr Duration kBypassDuration = 10s;
 inline constexpr std::size_t kMaxOwnerAttempts = 2;  // Of one fetch. Then it asks the replicas.
 
