@@ -105,8 +105,7 @@ class JobStartLoad {
     if (options_.mode != "rm") {
       return clone_cache(job, {job->name, "main"});
     }
-    job->root->check_feature_level(kHolderActionFeatureLevel, "--rm",
-                                   make_step(job, [=, this](const auto&) { create_volume(job); }));
+    create_volume(job);
   }
 
   void create_output(JobHandle job) {

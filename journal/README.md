@@ -136,6 +136,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The TLS record layer](design/tls-record-layer.md)
 - [I/O threads, and the other costs of a large write](design/io-threads.md)
 - [Copies before a node is dead](design/early-copy.md)
+- [Serving only 0.4.0 and later](design/oldest-supported-release.md)
 - [Tokens with claims, their revocation, and the rotation of the secret](design/tokens-with-claims.md)
 - [Shared memory against a Unix socket](design/shared-memory.md)
 - [Polling against sleeping](design/polling.md)
@@ -480,6 +481,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A resize gave a false `no_space` after `recover-root`](bugs/unreported-node-taken-for-full.md)
 - [The CPU time of a reader's update depended on the scheduler](bugs/update-cpu-time-depends-on-placement.md)
 - [`volume update --ttl` made the partial copy of a salvage readable](bugs/update-unmarks-partial-copy.md)
+- [`cluster upgrade --finalize` reported success while an older daemon led the root](bugs/finalization-by-an-older-root.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bugs/upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bugs/verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bugs/volume-ids-repeat-in-a-new-cluster.md)

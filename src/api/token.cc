@@ -141,9 +141,8 @@ std::optional<Token> decode_records(Bytes input) {
   return token;
 }
 
-std::string encode_route(const VolumeRoute& route, const Key& legacy_key, bool is_read_only) {
-  RouteHeader header{.legacy_key = legacy_key,
-                     .volume_id = route.volume_id,
+std::string encode_route(const VolumeRoute& route, bool is_read_only) {
+  RouteHeader header{.volume_id = route.volume_id,
                      .parameters = route.parameters,
                      .configuration_version = route.configuration.version,
                      .leader_hint = route.leader_hint,
@@ -161,8 +160,8 @@ std::string encode_route(const VolumeRoute& route, const Key& legacy_key, bool i
   return records + route.name;
 }
 
-std::string encode_text(std::string records, std::uint32_t initial_checksum) {
-  const std::uint32_t checksum = compute_crc32c(to_bytes(records), initial_checksum);
+std::string encode_text(std::string records) {
+  const std::uint32_t checksum = compute_crc32c(to_bytes(records), kInitialChecksum);
   records.insert(0, to_string_view(get_record_bytes(checksum)));
   return kTokenPrefix + absl::WebSafeBase64Escape(records);
 }
@@ -178,25 +177,9 @@ std::string encode_token(const Token& token) {
   records += to_string_view(std::as_bytes(seeds));
   records += credential;
   if (const Claims& claims = token.credential.principal.claims; claims.role == Role::kVolume) {
-    records += encode_route(token.route, {}, claims.is_read_only);
+    records += encode_route(token.route, claims.is_read_only);
   }
-  return encode_text(std::move(records), kInitialChecksum);
-}
-
-std::string encode_legacy_token(const Key& secret, const VolumeRoute& route, bool is_read_only) {
-  VolumeRoute keyed_route = route;
-  for (VolumeRoute& layer : keyed_route.layers) {
-    layer.layer_key = derive_layer_key(secret, route.volume_id, layer.volume_id);
-  }
-  const NodeKeyDigest digest = net::derive_node_key_digest(secret);
-  Configuration& configuration = keyed_route.configuration;
-  configuration.member_count = std::min<std::uint32_t>(configuration.member_count, kMaxMembers - 1);
-  configuration.add_member(
-      {.incarnation = {digest.high, digest.low}, .replica_id = kNodeKeyMemberId});
-  const Credential credential =
-      derive_credential(secret, Principal::make_volume_holder(route.volume_id, is_read_only));
-  return encode_text(encode_route(keyed_route, credential.key, is_read_only),
-                     kLegacyInitialChecksum);
+  return encode_text(std::move(records));
 }
 
 Result<Token> decode_token(std::string_view text) {

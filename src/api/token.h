@@ -19,13 +19,11 @@ struct Token {
   std::vector<Address> seed_addresses;  // Hints. Only the first kMaxTokenSeedCount are encoded.
 };
 
-// Both return one line of URL-safe text. `token` must have a credential that the root has issued.
+// Returns one line of URL-safe text. `token` must have a credential that the root has issued.
 std::string encode_token(const Token& token);
-// The format of release 0.3.0. Such a token derives from the secret, and has no id or expiry.
-std::string encode_legacy_token(const Key& secret, const VolumeRoute& route, bool is_read_only);
 
 // Fails with kPermissionDenied for a truncated or mistyped token. Only a node can tell whether the
-// credential is valid.
+// credential is valid. A token of release 0.3.0 or earlier has no id or expiry.
 Result<Token> decode_token(std::string_view text);
 
 }  // namespace ramvol

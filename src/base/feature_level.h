@@ -9,10 +9,6 @@ namespace ramvol {
 
 // Messages and records of release 0.1.0 have the value 0, which also means this level.
 inline constexpr std::uint32_t kInitialFeatureLevel = 1;
-// The holder of the write attachment can seal or retire the volume.
-inline constexpr std::uint32_t kHolderActionFeatureLevel = 2;
-// Clones, caches, and changes to the parameters of a volume.
-inline constexpr std::uint32_t kCloneFeatureLevel = 2;
 // The first level that a group's log and replicated state record. See
 // docs/design/feature-levels.md.
 inline constexpr std::uint32_t kGroupFeatureLevel = 3;
@@ -24,24 +20,15 @@ inline constexpr std::uint32_t kRenewalRoundFeatureLevel = 3;
 inline constexpr std::uint32_t kReaderSessionFeatureLevel = 3;
 // A leader commits no write before the holders of read leases know of it.
 inline constexpr std::uint32_t kReadLeaseFeatureLevel = 3;
-// Tenants, credentials with claims, revocations and the key ring.
-inline constexpr std::uint32_t kTenantFeatureLevel = 3;
-// The root's lease on its names, and the fence with which a recovery ends it.
-inline constexpr std::uint32_t kRootLeaseFeatureLevel = 3;
-// Private volumes, and the outputs of jobs.
-inline constexpr std::uint32_t kPrivateVolumeFeatureLevel = 3;
-// Nodes that forward their clients' requests to the root leader.
-inline constexpr std::uint32_t kGatewayFeatureLevel = 3;
+// The lowest level of a cluster that this release serves. A group keeps a lower one until it has a
+// leader, so the state of all levels remains readable.
+inline constexpr std::uint32_t kMinFeatureLevel = 3;
 // Idle groups replace their heartbeats by one between each two nodes.
 inline constexpr std::uint32_t kDormantGroupFeatureLevel = 4;
 // Sessions with the root leader whose envelopes are numbered, and may take a relay.
 inline constexpr std::uint32_t kSessionRelayFeatureLevel = 4;
 // A node renews sealed volumes for the readers of its machine.
 inline constexpr std::uint32_t kNodeRenewalFeatureLevel = 4;
-// Member::kRetained.
-inline constexpr std::uint32_t kEarlyCopyFeatureLevel = 3;
-// The node cache of sealed data, and the directory of the nodes.
-inline constexpr std::uint32_t kNodeCacheFeatureLevel = 3;
 // A sealed volume that an output replaces remains for its readers.
 inline constexpr std::uint32_t kReplacedVolumeFeatureLevel = 4;
 // A job marks a version that has left it no space, if it must not delete that key.

@@ -199,7 +199,6 @@ inline constexpr std::size_t kPreferredPageCount = 32;
 // Only one in this many pages may evict another. A popular page soon succeeds, while uniform reads
 // of a large volume store few pages that are never read again.
 inline constexpr std::uint64_t kEvictionInterval = 16;
-inline constexpr Duration kMinWatchDelay = 2ms;  // From a notice to the next request.
 // How long the other replicas of a salvage get to answer after the first one has.
 inline constexpr Duration kSelectionTime = 500ms;
 // A replica that restarts or copies misses a verification.
@@ -235,11 +234,6 @@ inline constexpr Duration kMaxRepairWait = 1s;
 inline constexpr Duration kRepairWaitInterval = 5s;
 // A page that no replica supplies within this is reported as corrupt.
 inline constexpr Duration kVerifyRepairTimeout = 3s;
-// A replica permits one watch in each interval, and saves up kMaxWatchBurst of them while idle.
-inline constexpr Duration kWatchInterval = 500us;
-inline constexpr int kMaxWatchBurst = 256;
-// Each notice wakes a client. A burst is spread over polls, so that writes pass in between.
-inline constexpr int kMaxNoticesPerPoll = 2;
 
 }  // namespace volume_tuning
 

@@ -21,7 +21,6 @@ namespace {
 struct TokenOptions {
   std::string volume_name;
   CreateTokenOptions token;
-  bool is_legacy = false;
   const CLI::Option* volume_option = nullptr;
   const CLI::Option* ttl_option = nullptr;
 };
@@ -47,30 +46,15 @@ Result<void> validate_token_options(const TokenOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--read and --write apply to the token of a tenant; leave out the volume");
   }
-  if (!*options.volume_option && (token.is_read_only || options.is_legacy)) {
+  if (!*options.volume_option && token.is_read_only) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--read-only and --legacy need a volume; --read '*' limits the token of a "
+                      "--read-only needs a volume; --read '*' limits the token of a "
                       "tenant to reads");
   }
-  if (*options.ttl_option && (token.ttl < 1s || options.is_legacy)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--ttl must be at least 1s, and does not apply with --legacy");
+  if (*options.ttl_option && token.ttl < 1s) {
+    return make_error(ErrorCode::kInvalidArgument, "--ttl must be at least 1s");
   }
   return validate_patterns(patterns);
-}
-
-Result<void> print_legacy_token(CommandContext& context, const Credential& credential,
-                                const VolumeRoute& route, bool is_read_only) {
-  RAMVOL_RETURN_IF_ERROR(authorize(credential.principal.claims, Action::kChangeCluster));
-  const std::string text = encode_legacy_token(credential.key, route, is_read_only);
-  print_result(context,
-               {{"token", text},
-                {"id", nullptr},
-                {"expires", nullptr},
-                {"volume", route.name},
-                {"read_only", is_read_only}},
-               text);
-  return {};
 }
 
 // The root's voters come first, because a holder must find the root after its volume has moved.
@@ -99,21 +83,10 @@ Result<void> run_token_create(CommandContext& context, const TokenOptions& optio
                       "give a volume's name, or --tenant NAME; a cluster without tenants has the "
                       "tenant `default`");
   }
-  const Result<void> level = client->call_root<void>(
-      &RootClient::check_feature_level, kTenantFeatureLevel,
-      std::string(*options.volume_option ? "a token with --ttl" : "the token of a tenant"));
-  const bool needs_legacy = !level && level.error().code == ErrorCode::kInvalidArgument &&
-                            *options.volume_option && !*options.ttl_option;
-  if (!needs_legacy) {
-    RAMVOL_RETURN_IF_ERROR(level);
-  }
   CreateTokenOptions request = options.token;
   if (*options.volume_option) {
     const auto route = client->find_route(options.volume_name);
     RAMVOL_RETURN_IF_ERROR(route);
-    if (needs_legacy || options.is_legacy) {
-      return print_legacy_token(context, credential, *route, request.is_read_only);
-    }
     request.volume_id = route->volume_id;
   }
   const auto issued = client->call_root<IssuedToken>(&RootClient::create_token, request);
@@ -173,8 +146,6 @@ Json convert_token(const Claims& claims, const control::TokenSummary& token) {
 Result<void> run_token_list(CommandContext& context) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::check_feature_level,
-                                                 kTenantFeatureLevel, std::string("`token list`")));
   if (!context.tenant_name.empty()) {
     RAMVOL_RETURN_IF_ERROR(
         client->call_root<control::TenantSummary>(&RootClient::find_tenant, context.tenant_name));
@@ -220,8 +191,6 @@ Result<void> run_revoke(CommandContext& context, const RevokeOptions& options) {
   RAMVOL_RETURN_IF_ERROR(token_id);
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  RAMVOL_RETURN_IF_ERROR(client->call_root<void>(
-      &RootClient::check_feature_level, kTenantFeatureLevel, std::string("`token revoke`")));
   RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::revoke_token, *token_id));
   print_result(context, {{"id", format_token_id(*token_id)}, {"revoked", true}},
                "Revoked token " + format_token_id(*token_id));
@@ -271,9 +240,6 @@ Result<void> run_rotate(CommandContext& context, const RotateOptions& options) {
   RAMVOL_RETURN_IF_ERROR(
       authorize(client->get_stack().get_credential().principal.claims, Action::kChangeCluster));
   client->get_stack().set_next_secret(*new_secret);
-  RAMVOL_RETURN_IF_ERROR(client->call_root<void>(&RootClient::check_feature_level,
-                                                 kTenantFeatureLevel,
-                                                 std::string("`cluster rotate-secret`")));
   const Result<std::set<std::string>> earlier_tokens =
       options.revokes_tokens ? list_valid_claims(*client) : std::set<std::string>();
   RAMVOL_RETURN_IF_ERROR(earlier_tokens);
@@ -311,8 +277,6 @@ void add_token_create_command(CommandLine& command_line) {
       ->type_name("PATTERN")
       ->allow_extra_args(false);
   command.add_flag("--read-only", options.token.is_read_only, "Allow only reads of the volume");
-  command.add_flag("--legacy", options.is_legacy,
-                   "For programs of release 0.3.0; such a token cannot be revoked");
   command.footer(
       "Without a pattern, the token of a tenant may do everything within that tenant. A config "
       "file that holds only token = \"TOKEN\" suffices.");

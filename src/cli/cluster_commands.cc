@@ -187,6 +187,13 @@ Result<void> finalize_upgrade(const CommandContext& context, ClusterClient& clie
                       result.error().message);
   }
   RAMVOL_RETURN_IF_ERROR(result);
+  if (feature_level < kMaxFeatureLevel) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the root leader runs a daemon that does not support feature_level={}, so "
+                      "the cluster stays at feature_level={}; run `ramvol cluster upgrade --daemon "
+                      "PATH` first",
+                      kMaxFeatureLevel, feature_level);
+  }
   print_result(context, {{"feature_level", feature_level}},
                fmt::format("The cluster has feature_level={}", feature_level));
   return {};
@@ -207,6 +214,10 @@ Result<void> run_upgrade(CommandContext& context, const UpgradeOptions& options)
     print_result(context, {{"state", "cancelled"}}, "No further daemon will be restarted");
     return {};
   }
+  // The new daemon needs its node to know of a finalization that has just ended. This request
+  // makes each node report, and the root leader answers a report with the cluster's level.
+  RAMVOL_RETURN_IF_ERROR(
+      client->call_root<std::vector<control::NodeSummary>>(&RootClient::list_nodes));
   std::error_code error;
   const std::string daemon_path = std::filesystem::absolute(options.daemon_path, error);
   const auto upgrade_id = client->call_root<std::uint64_t>(&RootClient::start_upgrade, daemon_path,

@@ -141,7 +141,7 @@ Json convert_to_json(const control::UpgradeStatus& upgrade) {
 Json convert_to_json(const control::ClusterStatus& status) {
   return {{"cluster_id", status.cluster_id()},
           {"root_epoch", status.root_epoch()},
-          {"feature_level", std::max(status.feature_level(), kInitialFeatureLevel)},
+          {"feature_level", status.feature_level()},
           {"unreported_node_count", status.unreported_node_count()},
           {"root", convert_to_json(status.root())},
           {"nodes",

@@ -82,12 +82,6 @@ inline bool outlives_attachment(const Call& call) {
          (call.request.type == RequestType::kWrite && call.first_send_time);
 }
 
-// Returns whether a replica only confirms that it keeps a watch, whose notice follows.
-inline bool is_interim_response(const Call& call, const ClientResponse& response) {
-  return call.request.type == RequestType::kWatch &&
-         response.has_flag(ClientResponse::kIsUnchanged);
-}
-
 // Returns whether the response comes from a replica that does not lead, or from a node without one.
 bool is_misdirected(const ClientResponse& response);
 

@@ -190,7 +190,7 @@ void Channel::handle_probe_response(const ClientResponse& response) {
 void Channel::handle_call_reply(const Reply& reply) {
   const ClientResponse& response = reply.response;
   Call* call = calls_.find_call(response.tag.call_id);
-  if (call == nullptr || is_interim_response(*call, response)) {
+  if (call == nullptr) {
     return;
   }
   --call->unanswered_count;

@@ -12,20 +12,9 @@
 namespace ramvol {
 namespace {
 
-// A group switches its feature level only with its leader's next report after a finalization.
-constexpr Duration kLeaseLevelTimeout = 3s;
-constexpr Duration kLeaseLevelRetryDelay = 100ms;
-
 Time compute_deadline(Dispatcher& dispatcher, Duration timeout) {
   const Time now = dispatcher.get_runtime().get_time();
   return now + std::min(timeout, kNever - now);
-}
-
-tl::unexpected<Error> make_lease_level_error(std::string_view volume_name) {
-  return make_error(ErrorCode::kInvalidArgument,
-                    "a read lease on volume \"{}\" needs feature_level={}; run `ramvol cluster "
-                    "upgrade --finalize`, or read without a lease",
-                    volume_name, kReadLeaseFeatureLevel);
 }
 
 Result<void> check_layers(const VolumeRoute& route) {
@@ -114,10 +103,6 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
       !request.leases_reads && !dispatcher.get_options().local_node_addresses.empty()) {
     return attach_through_node(std::move(request), std::move(callback));
   }
-  std::optional<AttachRequest> retry;
-  if (request.leases_reads && request.spent_time < kLeaseLevelTimeout) {
-    retry.emplace(request).spent_time += kLeaseLevelRetryDelay;
-  }
   LayerReader layers(dispatcher, request.route);
   const auto channel = request.is_writer || request.route.is_lost
                            ? std::make_shared<Channel>(dispatcher, std::move(request.route))
@@ -128,20 +113,10 @@ void DataClient::attach(AttachRequest request, Callback<std::shared_ptr<VolumeIo
     });
     return;
   }
-  auto start_session = [this, &dispatcher, channel, layers = std::move(layers),
-                        retry = std::move(retry), leases_reads = request.leases_reads,
-                        callback = std::move(callback)](const Call& call,
-                                                        const Result<Reply>& reply) {
-    const Result<Reply> checked_reply = check_verdict(channel->get_route(), reply);
-    if (checked_reply && leases_reads && reply->response.feature_level < kReadLeaseFeatureLevel) {
-      if (!retry) {
-        return callback(make_lease_level_error(channel->get_route().name));
-      }
-      dispatcher.start_timer(dispatcher.get_runtime().get_time() + kLeaseLevelRetryDelay,
-                             [=, this] { attach(*retry, callback); });
-      return;
-    }
-    callback(checked_reply.map([&](const Reply& ok) {
+  auto start_session = [&dispatcher, channel, layers = std::move(layers),
+                        leases_reads = request.leases_reads, callback = std::move(callback)](
+                           const Call& call, const Result<Reply>& reply) {
+    callback(check_verdict(channel->get_route(), reply).map([&](const Reply& ok) {
       const bool is_writer = call.request.type == RequestType::kGrant;
       const Grant grant{
           is_writer ? ok.response.writer_term : WriterTerm{},

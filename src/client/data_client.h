@@ -36,7 +36,7 @@ struct AttachRequest {
   Duration busy_timeout{};  // How long to wait for another writer before failing with kBusy.
   Duration spent_time{};    // The part of the operation's timeout that has already passed.
   bool is_salvage = false;  // Only that may attach a partial copy.
-  // Only for a reader. Needs kReadLeaseFeatureLevel, and gives a block volume a PageLease.
+  // Only for a reader. It gives a block volume a PageLease.
   bool leases_reads = false;
 };
 

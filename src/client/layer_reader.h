@@ -19,7 +19,6 @@ class LayerReader {
   [[nodiscard]] std::vector<LayerInfo> get_layers() const;
 
   // `read` is a kRead call without a callback, and `layer_index` must be in the list.
-  // `may_use_node_cache` needs kNodeCacheFeatureLevel.
   void submit_read(std::size_t layer_index, Call read, bool may_use_node_cache,
                    Callback<ReadResult> callback);
 

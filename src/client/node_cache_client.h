@@ -28,8 +28,8 @@ class NodeCacheClient final : private ConnectionHandler {
   // on this machine is as near, so its volume is not cached.
   [[nodiscard]] bool is_usable(Channel& channel) const;
 
-  // `read` is an unconditional kRead of a volume that is known to be sealed, in a cluster with
-  // kNodeCacheFeatureLevel. The log_index of the node cache's response is 0.
+  // `read` is an unconditional kRead of a volume that is known to be sealed. The log_index of the
+  // node cache's response is 0.
   void submit_read(const std::shared_ptr<Channel>& channel, Call read);
 
   // Gets null if the connection has closed. It has no timeout.

@@ -17,7 +17,6 @@ void ReadLease::close() {
     has_ended_ = true;
     holder_id_.reset();
     expiry_time_.reset();
-    has_feature_level_ = nullptr;
     channel_.reset();
   }
 }
@@ -43,9 +42,7 @@ bool ReadLease::covers_stream(std::uint64_t stream_id) const {
          (entry != stream_sequences_.end() && entry->second <= covered_sequence_);
 }
 
-bool ReadLease::is_unavailable() const {
-  return has_failed_ || has_ended_ || !has_feature_level_();
-}
+bool ReadLease::is_unavailable() const { return has_failed_ || has_ended_; }
 
 bool ReadLease::needs_volume() const {
   return (volume_time_ && get_time() >= *volume_time_) ||
@@ -97,8 +94,8 @@ void ReadLease::send_due_poll() {
       send_end([] {});
     }
     schedule_poll(volume_time_.value_or(kNever));
-  } else if (now < retry_time_ || !has_feature_level_()) {
-    schedule_poll(now < retry_time_ ? retry_time_ : now + kLeaseRetryDelay);
+  } else if (now < retry_time_) {
+    schedule_poll(retry_time_);
   } else {
     send_poll();
   }

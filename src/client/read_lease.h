@@ -14,12 +14,8 @@ namespace ramvol {
 // Create it with std::make_shared. Calls in flight and its timer do not keep it alive.
 class ReadLease final : public ReadLeaseIo, public std::enable_shared_from_this<ReadLease> {
  public:
-  // `has_feature_level` returns whether the group is known to have kReadLeaseFeatureLevel.
-  ReadLease(std::shared_ptr<ReaderChannel> channel, std::function<bool()> has_feature_level,
-            LeaseListener& listener)
-      : channel_(std::move(channel)),
-        has_feature_level_(std::move(has_feature_level)),
-        listener_(listener) {}
+  ReadLease(std::shared_ptr<ReaderChannel> channel, LeaseListener& listener)
+      : channel_(std::move(channel)), listener_(listener) {}
   ~ReadLease() override { close(); }
 
   // For the end of the attachment, after which the Dispatcher may be destroyed. Leaves the lease to
@@ -59,7 +55,6 @@ class ReadLease final : public ReadLeaseIo, public std::enable_shared_from_this<
 
   std::shared_ptr<ReaderChannel> channel_;
   Dispatcher& dispatcher_ = channel_->get_dispatcher();
-  std::function<bool()> has_feature_level_;
   LeaseListener& listener_;
   TimerId timer_id_;
 

@@ -23,14 +23,21 @@ void ReaderChannel::submit_call(Call call, std::initializer_list<Bytes> trailer,
       self->feature_level_ =
           std::max<std::uint32_t>(self->feature_level_, reply->response.feature_level);
     }
-    callback(check_verdict(self->channel_->get_route(), reply));
+    callback(check_verdict(self->channel_->get_route(), reply)
+                 .map_error(std::bind_front(&ReaderChannel::add_level_hint, self.get())));
   };
   channel_->submit_call(std::move(call));
 }
 
-void ReaderChannel::cancel_calls(RequestType type) {
-  channel_->fail_calls({ErrorCode::kExpired, "the call was cancelled"},
-                       [type](const Call& call) { return call.request.type == type; });
+// The holder of a volume's token does not ask the root, which would have refused it.
+Error ReaderChannel::add_level_hint(Error error) const {
+  if (feature_level_ < kReaderSessionFeatureLevel) {
+    error.message += fmt::format(
+        "; the volume's readers need feature_level={}, so upgrade an older cluster to 0.4.0 and "
+        "run `ramvol cluster upgrade --finalize`",
+        kReaderSessionFeatureLevel);
+  }
+  return error;
 }
 
 Duration ReaderChannel::get_spent_time() const {

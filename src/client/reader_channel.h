@@ -24,12 +24,6 @@ class ReaderChannel : public std::enable_shared_from_this<ReaderChannel> {
 
   // Passes a reply with Verdict::kOk to `callback`, or an error.
   void submit_call(Call call, std::initializer_list<Bytes> trailer, Callback<Reply> callback);
-  // Fails the open calls of one type. Their callbacks run before this returns.
-  void cancel_calls(RequestType type);
-
-  // Returns whether a response has shown that the group has kReaderSessionFeatureLevel.
-  [[nodiscard]] bool has_sessions() const { return feature_level_ >= kReaderSessionFeatureLevel; }
-  [[nodiscard]] bool has_read_leases() const { return feature_level_ >= kReadLeaseFeatureLevel; }
   // Returns Call::spent_time for a writer's next request. Its system call may just have waited for
   // readers, and an outage during that wait counts toward the same timeout.
   [[nodiscard]] Duration get_spent_time() const;
@@ -38,6 +32,8 @@ class ReaderChannel : public std::enable_shared_from_this<ReaderChannel> {
   [[nodiscard]] tl::unexpected<Error> make_malformed_error(RequestType type) const;
 
  private:
+  [[nodiscard]] Error add_level_hint(Error error) const;
+
   Dispatcher& dispatcher_;
   std::shared_ptr<Channel> attachment_channel_;
   std::shared_ptr<Channel> channel_;  // From the first call.

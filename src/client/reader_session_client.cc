@@ -23,10 +23,6 @@ std::uint64_t ReaderSessionClient::generate_reader_id() {
 void ReaderSessionClient::poll_session(const SessionPoll& poll,
                                        std::span<const InodeRegistration> registrations,
                                        bool has_open_files, Callback<SessionPollResult> callback) {
-  if (!channel_->has_sessions()) {
-    legacy_client_->poll_session(poll, registrations, std::move(callback));
-    return;
-  }
   Call call{{.type = RequestType::kPollSession}};
   call.wait_duration = poll.has_flag(SessionPoll::kMayWait) ? kReaderPollDuration : 0s;
   call.is_duplicated = has_open_files;
@@ -46,20 +42,13 @@ Result<SessionPollResult> ReaderSessionClient::handle_poll_reply(const SessionPo
   }
   if (result->table_id == poll.table_id && result->state == SessionPollResult::State::kLive) {
     polling_end_time_ = channel_->get_time() + 2 * kReaderPollDuration;
-    // Until the session has a lease, only the earlier registration protects the cached pages.
-    if (!poll.has_flag(SessionPoll::kHasMoreRegistrations) &&
-        poll.has_flag(SessionPoll::kRenewsLease)) {
-      legacy_client_->end_registration();
-    }
   }
   return *result;
 }
 
 // Each channel has one poll that the leader keeps.
 std::shared_ptr<ReadLeaseIo> ReaderSessionClient::create_read_lease(LeaseListener& listener) {
-  auto lease = std::make_shared<ReadLease>(
-      channel_->create_sibling(), [channel = channel_] { return channel->has_read_leases(); },
-      listener);
+  auto lease = std::make_shared<ReadLease>(channel_->create_sibling(), listener);
   read_leases_.push_back(lease);
   return lease;
 }
@@ -81,18 +70,10 @@ void ReaderSessionClient::await_readers(const ReaderQuery& query, Callback<bool>
                         });
 }
 
-// The response of the legacy list shows whether the group has gained sessions meanwhile.
 void ReaderSessionClient::list_holds(const HoldQuery& query, Callback<ReaderHolds> callback) {
-  const ReaderHolds no_holds{.passed_index = query.write_index,
-                             .confirmation_time = channel_->get_time()};
-  if (channel_->has_sessions()) {
-    list_session_holds(query, no_holds, callback);
-    return;
-  }
-  legacy_client_->add_holds(no_holds, [=, self = shared_from_this()](Result<ReaderHolds> holds) {
-    holds && self->channel_->has_sessions() ? self->list_holds(query, callback)
-                                            : callback(std::move(holds));
-  });
+  list_session_holds(query,
+                     {.passed_index = query.write_index, .confirmation_time = channel_->get_time()},
+                     callback);
 }
 
 // A reader never gains a hold on an orphan that it has passed, so the parts need no common
@@ -109,9 +90,7 @@ void ReaderSessionClient::list_session_holds(const HoldQuery& query, ReaderHolds
                      : tl::unexpected(reply.error()));
       return;
     }
-    for (const auto& [inode_id, kind] : *records) {
-      holds.ranges.push_back({inode_id, inode_id, kind});
-    }
+    holds.inodes.insert(holds.inodes.end(), records->begin(), records->end());
     holds.passed_index = std::min(holds.passed_index, header->passed_index);
     holds.has_unknown_holds |= (header->flags & HoldListHeader::kHasUnknownHolds) != 0;
     if (query.first_inode_id == 0 && (header->flags & HoldListHeader::kIsConfirmed) == 0) {
@@ -120,8 +99,6 @@ void ReaderSessionClient::list_session_holds(const HoldQuery& query, ReaderHolds
     if (records->size() == kMaxListedHoldCount && records->back().inode_id != UINT64_MAX) {
       list_session_holds({query.write_index, records->back().inode_id + 1}, std::move(holds),
                          callback);
-    } else if ((header->flags & HoldListHeader::kHasLegacyReaders) != 0) {
-      legacy_client_->add_holds(std::move(holds), callback);
     } else {
       callback(std::move(holds));
     }

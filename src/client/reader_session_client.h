@@ -1,9 +1,8 @@
-// Implements ReaderSessionIo for one attachment. Until the group has kReaderSessionFeatureLevel,
-// and for readers without a session, it uses a LegacyReaderClient.
+// Implements ReaderSessionIo for one attachment.
 #pragma once
 
-#include "client/legacy_reader_client.h"
 #include "client/read_lease.h"
+#include "wire/reader_session_io.h"
 
 namespace ramvol {
 
@@ -35,8 +34,6 @@ class ReaderSessionClient final : public ReaderSessionIo,
                           const Callback<ReaderHolds>& callback);
 
   std::shared_ptr<ReaderChannel> channel_;
-  std::shared_ptr<LegacyReaderClient> legacy_client_ =
-      std::make_shared<LegacyReaderClient>(channel_);
   std::vector<std::weak_ptr<ReadLease>> read_leases_;
   FlaggedWrites flagged_writes_;
   Time polling_end_time_{};

@@ -363,8 +363,7 @@ void Session::post_read_error(const Error& error, Callback<ReadResult> callback)
 
 // A read without extents only asks for the state of the group.
 bool Session::may_use_node_cache(const Call& read) const {
-  return grant_.feature_level >= kNodeCacheFeatureLevel && read.request.flags == 0 &&
-         read.request.extent_count > 0;
+  return read.request.flags == 0 && read.request.extent_count > 0;
 }
 
 void Session::read_layer_async(std::size_t layer_index, ReadRequest request,

@@ -17,6 +17,8 @@ namespace {
 // hold the probe for kMaxFirstProbeDelay.
 constexpr Duration kRunningNodeAnswerWait = 1s;
 constexpr std::ptrdiff_t kMaxAnswerWaitDoublings = 2;
+// After a finalization, the leader's own node learns the new level with its next heartbeat.
+constexpr Duration kFeatureLevelTimeout = 2s;
 
 Error make_late_answer_error() {
   return {ErrorCode::kNoQuorum, "the root leader did not answer in time; try again"};
@@ -115,7 +117,7 @@ void LeaderFinder::expedite_search() {
 }
 
 bool LeaderFinder::uses_gateways() const {
-  return !options_.is_node && view_.feature_level() >= kGatewayFeatureLevel;
+  return !options_.is_node && view_.feature_level() >= kMinFeatureLevel;
 }
 
 bool LeaderFinder::is_awaiting_gateway() const {
@@ -334,7 +336,7 @@ bool LeaderFinder::accept_leader(const Path& path, const control::Response& resp
       !is_current_view(probe.view())) {
     return false;
   }
-  release_check_ = check_leader_release(response);
+  release_check_ = check_cluster_level(view_);
   if (!release_check_) {
     return false;
   }
@@ -431,7 +433,7 @@ bool LeaderFinder::has_failed() const {
     return true;
   }
   if (!release_check_) {
-    return true;
+    return get_search_duration() >= kFeatureLevelTimeout;
   }
   const ProbeCounts counts = count_results();
   const bool have_all_failed =

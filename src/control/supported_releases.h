@@ -1,5 +1,5 @@
-// Recognizes the daemons and clients of releases before 0.3.0, which this release refuses. They
-// send no version with a request, so each is known by a field that every later release sets.
+// Recognizes the clusters, daemons and clients that this release refuses. See
+// docs/design/feature-levels.md.
 #pragma once
 
 #include <string_view>
@@ -9,15 +9,16 @@
 
 namespace ramvol {
 
-inline constexpr std::string_view kOldestSupportedRelease = "0.3.0";
+// The first release with kMinFeatureLevel.
+inline constexpr std::string_view kOldestSupportedRelease = "0.4.0";
 
-// Fails if `request` is a change or a lookup by name from such a client.
+// Fails if `request`, which is for the root leader, is from a client of an earlier release.
 Result<void> check_client_release(const control::Request& request);
 
-// Fails if `registration` is from such a daemon.
+// Fails if `registration` is from a daemon of an earlier release.
 Result<void> check_node_release(const control::Registration& registration);
 
-// Fails if such a daemon has sent `response` as the root leader.
-Result<void> check_leader_release(const control::Response& response);
+// Fails if `view` is below kMinFeatureLevel.
+Result<void> check_cluster_level(const control::ClusterView& view);
 
 }  // namespace ramvol

@@ -110,8 +110,7 @@ class Controller {
   void respond_after_key_change(const RequestOrigin& origin, const QualifiedName& key,
                                 std::optional<VolumeId> version_id);
   void respond_after_missed_ends(const RequestOrigin& origin,
-                                 const std::vector<VolumeId>& ended_ids, bool is_publication,
-                                 Time deadline);
+                                 const std::vector<VolumeId>& ended_ids, Time deadline);
   // `replaced_id` is 0 if the output has replaced no volume.
   void respond_after_publication(const RequestOrigin& origin, const QualifiedName& name,
                                  VolumeId output_id, VolumeId replaced_id);

@@ -21,8 +21,7 @@ control::Route encode_own_route(const Volume& volume) {
   route.set_volume_id(get_value(volume.volume_id));
   route.set_name(volume.get_name());
   VolumeParameters parameters = volume.parameters;
-  // A client of release 0.3.0 takes the privacy for a part of is_deleted. It has no effect after
-  // the seal.
+  // A published output is sealed, so a client may use it like any other volume.
   if (volume.label.output_publication_id() != 0) {
     parameters.privacy = Privacy::kShared;
   }
@@ -41,13 +40,10 @@ bool is_refusal(const control::Response& response) {
 
 }  // namespace
 
-bool ControllerContext::holds_lease() const {
-  return state.get_feature_level() < kRootLeaseFeatureLevel || runtime.get_time() < lease_end_time;
-}
+bool ControllerContext::holds_lease() const { return runtime.get_time() < lease_end_time; }
 
 bool ControllerContext::is_busy() const {
-  return is_saturated() ||
-         (state.get_feature_level() >= kGatewayFeatureLevel && load.is_busy(runtime.get_time()));
+  return is_saturated() || load.is_busy(runtime.get_time());
 }
 
 bool ControllerContext::is_saturated() const {

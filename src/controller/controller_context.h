@@ -41,14 +41,14 @@ struct ControllerContext {
   // Returns who has sent a request. After its answer, returns a principal without any right.
   [[nodiscard]] const Principal& get_principal(const RequestOrigin& origin) const;
 
-  // See LoadMeter. Below kGatewayFeatureLevel no leader is busy.
+  // See LoadMeter.
   [[nodiscard]] bool is_busy() const;
   // See LeaderStatus.is_saturated. A leader that has stopped answering is not.
   [[nodiscard]] bool is_saturated() const;
   // Returns whether the deletion of the volume's replicas may wait for other messages.
   [[nodiscard]] bool may_defer_deletion(const Volume& volume) const;
 
-  // See NameLease. A cluster below kRootLeaseFeatureLevel needs none.
+  // See NameLease.
   [[nodiscard]] bool holds_lease() const;
   // Returns whether this root may answer requests for volumes and keys, and expire keys.
   [[nodiscard]] bool serves_names() const { return state.serves_names() && holds_lease(); }

@@ -147,7 +147,7 @@ void Controller::respond_after_key_change(const RequestOrigin& origin, const Qua
       missed_ids.push_back(awaited_id);
       missed_version = version;
     }
-    respond_after_missed_ends(origin, missed_ids, version_id.has_value(), deadline);
+    respond_after_missed_ends(origin, missed_ids, deadline);
     return std::nullopt;
   };
   pending_answers_.add_volume_step(kMaxReplicaWait, std::move(step));
@@ -156,18 +156,12 @@ void Controller::respond_after_key_change(const RequestOrigin& origin, const Qua
 // Waiting for silent nodes would make an unavailable version irreplaceable. Instead the lease's
 // grantors store that a version has missed its end, and a recovery then restores no key.
 void Controller::respond_after_missed_ends(const RequestOrigin& origin,
-                                           const std::vector<VolumeId>& ended_ids,
-                                           bool is_publication, Time deadline) {
+                                           const std::vector<VolumeId>& ended_ids, Time deadline) {
   const Duration max_wait_time = deadline - context_.runtime.get_time();
   pending_answers_.add_long_step(max_wait_time, [=, this](bool is_overdue) {
     Result<void> answer;
     for (const VolumeId ended_id : ended_ids) {
       if (is_change_replicated(state_, ended_id)) {
-        continue;
-      }
-      if (state_.get_feature_level() < kRootLeaseFeatureLevel) {
-        // No recovery restores a key at this level, unless the daemons are rolled back.
-        answer = is_publication ? answer : check_replication(state_, ended_id);
         continue;
       }
       if (Volume& version = *state_.find_volume(ended_id); !version.lineage.has_missed_key_end()) {

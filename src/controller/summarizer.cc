@@ -227,9 +227,7 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
        reconciler_.get_nearly_full_ids() | std::views::take(kMaxUnhealthyVolumeCount)) {
     *status.add_nearly_full_volumes() = summarize_volume(*state_.find_volume(volume_id));
   }
-  if (state_.get_feature_level() >= kTenantFeatureLevel) {
-    *status.mutable_tenants() = summarize_tenants(state_);
-  }
+  *status.mutable_tenants() = summarize_tenants(state_);
   *status.mutable_rebuild() = rebuilder_.get_status();
   *status.mutable_upgrade() = upgrader_.get_status();
   return status;

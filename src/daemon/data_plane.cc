@@ -103,10 +103,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
 
   void store_node_record(std::string_view record) override {
     RAMVOL_CHECK(record.size() <= kMaxNodeRecordBytes, "record_bytes={}", record.size());
-    const std::span<const char> target(segment_->get_regions().node_record.data(), record.size());
-    std::ranges::copy(record, segment_->modify(target).begin());
-    segment_->modify(segment_->get_header().node_record_bytes) = record.size();
-    segment_->commit();
+    segment_->store_node_record(record);
   }
 
   Result<void> load_access_log() {

@@ -177,7 +177,7 @@ void FrameRouter::handle_client_request(ConnectionId connection_id, const Princi
     replica->handle_request(
         {connection_id, request->tag, request->configuration_version,
          (request->flags & ClientRequest::kAsksForParameters) != 0, access == VolumeAccess::kRead,
-         request->type == RequestType::kWrite, request->type == RequestType::kGrant,
+         request->type == RequestType::kGrant,
          request->type == RequestType::kSeal || request->type == RequestType::kSealByHolder,
          principal.claims.role, principal.claims.token_id},
         *request, trailer, frame.payload);

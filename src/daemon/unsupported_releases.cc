@@ -1,7 +1,10 @@
 #include "daemon/unsupported_releases.h"
 
 #include "base/error.h"
-#include "segment/layout.h"
+#include "base/feature_level.h"
+#include "control/records.pb.h"
+#include "control/supported_releases.h"
+#include "segment/segment.h"
 #include "wire/client_messages.h"
 #include "wire/entry.h"
 #include "wire/frame_type.h"
@@ -9,9 +12,7 @@
 namespace ramvol {
 namespace {
 
-// The name of a volume's holder is the only text of a replica that those clients show.
-constexpr std::string_view kUpgradeStep = "(this ramvol is too old; upgrade it to 0.3.0 or later)";
-static_assert(kUpgradeStep.size() <= kMaxHolderNameBytes);
+static_assert(kOldClientNotice.size() <= kMaxHolderNameBytes);
 
 std::optional<ClientRequest> parse_request(const Frame& frame) {
   Bytes body = frame.body;
@@ -21,16 +22,19 @@ std::optional<ClientRequest> parse_request(const Frame& frame) {
 
 }  // namespace
 
-// The recovery of those releases clears undo_checksum. See SegmentHeader.
-Result<void> check_previous_release(Bytes memory) {
-  const auto header = load_record<SegmentHeader>(memory);
-  if (header.magic == kSegmentMagic && header.generation > 0 && header.undo_checksum == 0) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "this node's previous daemon is older than release 0.3.0; upgrade the cluster "
-        "to 0.3.0 first, and then to this release");
+// The mark of the segment does not suffice: an interrupted finalization leaves it in a cluster of
+// level 2.
+Result<void> check_stored_cluster(Bytes memory) {
+  control::LocalRecord record;
+  if (load_record<SegmentHeader>(memory).layout_version > kMinFeatureLevel ||
+      !record.ParseFromString(Segment::read_committed_node_record(memory)) ||
+      record.view().cluster_id().empty()) {
+    return {};
   }
-  return {};
+  return check_cluster_level(record.view()).map_error([](Error error) {
+    error.message += "; if that is done, this node has yet to reach the root leader";
+    return error;
+  });
 }
 
 bool is_from_unsupported_release(const Frame& frame, bool has_flow_options) {
@@ -47,7 +51,7 @@ void refuse_unsupported_release(Runtime& runtime, ConnectionId connection_id, co
     const ClientResponse response{
         .tag = request->tag, .replica_id = request->replica_id, .verdict = Verdict::kBusy};
     runtime.send(connection_id, FrameType::kClientResponse,
-                 {get_record_bytes(response), to_bytes(kUpgradeStep)}, {});
+                 {get_record_bytes(response), to_bytes(kOldClientNotice)}, {});
   }
 }
 

@@ -30,13 +30,7 @@ Callback<T> VolumeAttacher::bind_handler(void (VolumeAttacher::*handler)(Result<
 
 void VolumeAttacher::start_attaching() {
   start_time_ = stack_.get_loop().get_time();
-  if (request_.is_private() || request_.release_action == ReleaseAction::kKeep) {
-    return start_lookup();
-  }
-  stack_.get_root_client().check_feature_level(
-      kHolderActionFeatureLevel,
-      request_.release_action == ReleaseAction::kSeal ? "--seal" : "--rm",
-      bind_handler(&VolumeAttacher::handle_feature_level));
+  start_lookup();
 }
 
 void VolumeAttacher::cancel_attaching(bool awaits_creation) {
@@ -60,14 +54,6 @@ void VolumeAttacher::cancel_attaching(bool awaits_creation) {
 Duration VolumeAttacher::get_busy_time_left() const {
   return std::max(request_.busy_timeout - (stack_.get_loop().get_time() - start_time_),
                   Duration::zero());
-}
-
-void VolumeAttacher::handle_feature_level(Result<void> check) {
-  if (check) {
-    start_lookup();
-  } else {
-    finish_attaching(std::move(check));
-  }
 }
 
 void VolumeAttacher::start_lookup() {

@@ -45,7 +45,6 @@ class VolumeAttacher : public std::enable_shared_from_this<VolumeAttacher> {
   Callback<T> bind_handler(void (VolumeAttacher::*handler)(Result<T>));
 
   [[nodiscard]] Duration get_busy_time_left() const;
-  void handle_feature_level(Result<void> check);
   void start_lookup();
   void handle_route(Result<VolumeRoute> route);
   void start_attach();

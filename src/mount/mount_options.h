@@ -28,7 +28,6 @@ struct MountOptions {
   bool may_publish = false;               // For these two, see FileSystemOptions.
   std::shared_ptr<ChangeLog> change_log;
   // The group enforces that the volume has no other writer, ever, and no reader before its seal.
-  // False for the clone of a cache in a cluster below kPrivateVolumeFeatureLevel.
   bool is_private = false;
   // A reader answers from memory under a read lease, which saves the round trips of each call. It
   // is off by default, because it assumes clocks of about the same rate, and makes each write wait

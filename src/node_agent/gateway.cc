@@ -49,8 +49,7 @@ Gateway::Gateway(Runtime& runtime, const ReplicaHost& host, RootSession& session
 }
 
 control::GatewayState Gateway::get_state() const {
-  if (local_state_.get_view().feature_level() < kGatewayFeatureLevel ||
-      !local_state_.get_rejection().empty()) {
+  if (!local_state_.has_joined() || !local_state_.get_rejection().empty()) {
     return control::GATEWAY_UNSUPPORTED;
   }
   return session_.may_reach_leader() ? control::GATEWAY_AVAILABLE : control::GATEWAY_DISCONNECTED;

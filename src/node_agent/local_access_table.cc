@@ -68,7 +68,7 @@ void LocalAccessTable::apply_update(const control::AccessUpdate& update) {
     return;
   }
   // A daemon of an earlier release would ignore the table.
-  host_.store_feature_level(std::max(host_.get_segment_usage().feature_level, kTenantFeatureLevel));
+  host_.store_feature_level(std::max(host_.get_segment_usage().feature_level, kMinFeatureLevel));
   const bool was_stored = stored_version_ == version_;
   if (incomplete_table_.replaces_table()) {
     entries_.clear();

@@ -85,6 +85,10 @@ bool LocalState::learn_view(const control::ClusterView& view) {
   const std::uint32_t previous_node_count =
       is_newcomer() ? 0 : std::max(record_.view().node_count(), get_grantor_set().node_count());
   std::string previous_configuration = record_.view().configuration();
+  // The next daemon would refuse a segment with such a view. See check_stored_cluster().
+  if (!has_joined() && view.feature_level() < kMinFeatureLevel) {
+    return false;
+  }
   if (view.ByteSizeLong() > kMaxViewBytes || !merge_view(*record_.mutable_view(), view)) {
     return false;
   }
@@ -225,13 +229,12 @@ Result<control::RootPlan> LocalState::grant_claim(const control::Request& reques
                       "node={} already belongs to cluster_id={} with root epoch={}", node_.name,
                       decode_record<ClusterId>(record_.view().cluster_id()), get_epoch());
   }
-  const std::uint32_t feature_level = record_.view().feature_level();
-  if (std::max(plan.view().feature_level(), kInitialFeatureLevel) < feature_level ||
-      (feature_level >= kRootLeaseFeatureLevel && !request.has_claim_condition())) {
+  const std::uint32_t feature_level = std::max(record_.view().feature_level(), kMinFeatureLevel);
+  if (plan.view().feature_level() < feature_level) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "node={} is in a cluster with feature_level={}, which this `ramvol` does not "
-                      "support; use that of the daemons' release",
-                      node_.name, record_.view().feature_level());
+                      "node={} needs a cluster with feature_level={}, which this `ramvol` or "
+                      "another node does not support; use the same release for all of them",
+                      node_.name, feature_level);
   }
   if (plan.view().epoch() > get_claimed_epoch()) {
     if (const control::ClaimCondition& condition = request.claim_condition();

@@ -273,7 +273,6 @@ control::Registration RootSession::make_registration() {
   registration.set_max_replica_count(usage.max_replica_count);
   registration.set_max_feature_level(kMaxFeatureLevel);
   registration.set_segment_feature_level(usage.feature_level);
-  registration.set_can_probe_peers(true);
   registration.set_grantor_set_version(local_state_.get_grantor_set().version());
   local_state_.describe_previous_root(registration);
   return registration;
@@ -492,7 +491,7 @@ void RootSession::probe_peer(const control::ProbePeer& command) {
         peer.set_incarnation(command.incarnation());
         peer.set_was_refused(!result && result.error() == RpcFailure::kRefused);
         peer.set_has_answered(result && result->probe().incarnation() == command.incarnation() &&
-                              std::max(result->probe().max_feature_level(), kInitialFeatureLevel) >=
+                              result->probe().max_feature_level() >=
                                   local_state_.get_view().feature_level());
         if (session_id == connection_id_) {
           send_reports({}, std::move(report));

@@ -15,7 +15,7 @@ NodeCache::NodeCache(VolumeContext& context, Incarnation own_node, ReplicaFinder
 }
 
 bool NodeCache::is_enabled() const {
-  return volume_context_.raft.cluster_feature_level >= kNodeCacheFeatureLevel;
+  return volume_context_.raft.cluster_feature_level >= kMinFeatureLevel;  // It has joined.
 }
 
 // A segment takes memory as it is first written, and the cache only uses what it has not taken yet.

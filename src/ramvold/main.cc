@@ -136,7 +136,7 @@ Result<void> run_daemon(AnchorClient& anchor) {
   add_huge_page_arena();
   const auto mapping = SegmentMapping::create(std::move(start->segment), PROT_READ | PROT_WRITE);
   RAMVOL_RETURN_IF_ERROR(mapping);
-  RAMVOL_RETURN_IF_ERROR(check_previous_release((*mapping)->get_memory()));
+  RAMVOL_RETURN_IF_ERROR(check_stored_cluster((*mapping)->get_memory()));
   install_poisoned_page_handler(**mapping, getppid());
   const auto loop = create_event_loop(*start, *holder, max_descriptors_in_flight);
   RAMVOL_RETURN_IF_ERROR(loop);

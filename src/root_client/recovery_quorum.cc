@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "base/feature_level.h"
-#include "root_client/unfinalized_recovery.h"
 
 namespace ramvol {
 namespace {
@@ -57,9 +56,7 @@ RecoveryQuorum assess_survey(const RecoverySurvey& survey, const control::Cluste
                             set.version() != 0 && !set.has_missed_key_change()};
   const GrantorList voters = list_voters(decode_configuration(view.configuration()));
   std::vector<GrantorList> lists = {set.grantors(), set.outgoing_grantors()};
-  if (view.feature_level() < kRootLeaseFeatureLevel) {
-    lists = {list_sampled_nodes(survey, view)};
-  } else if (set.version() == 0) {
+  if (set.version() == 0) {
     lists = {voters};
   }
   // Another recovery may have published its plan on nodes that are silent now.

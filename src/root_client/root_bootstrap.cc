@@ -9,6 +9,7 @@
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 #include "control/limits.h"
+#include "control/supported_releases.h"
 
 namespace ramvol {
 namespace {
@@ -146,6 +147,12 @@ void RootBootstrap::plan_first_root() {
   } else {
     std::uint32_t feature_level = plan_.view().feature_level();
     for (const auto& [address, node] : survey_.nodes) {
+      if (node.max_feature_level() < kMinFeatureLevel) {
+        return fail({ErrorCode::kInvalidArgument,
+                     fmt::format("the daemon at address={0} is older than release {1}; restart its "
+                                 "anchor with a `--daemon` of {1} or later",
+                                 address, kOldestSupportedRelease)});
+      }
       feature_level = std::min(feature_level, node.max_feature_level());
     }
     plan_.mutable_view()->set_feature_level(feature_level);
@@ -188,11 +195,14 @@ void RootBootstrap::plan_next_root() {
     merge_view(view, node.view());
     claimed_epoch = std::max(claimed_epoch, node.claimed_epoch());
   }
+  if (const Result<void> check = check_cluster_level(view); !check && !view.cluster_id().empty()) {
+    return fail(check.error());
+  }
   const RecoveryQuorum quorum =
       view.cluster_id().empty() ? RecoveryQuorum{} : assess_survey(survey_, view);
   grantor_addresses_ = quorum.grantor_addresses;
   std::erase_if(survey_.nodes, [&](const auto& entry) {
-    return std::max(entry.second.max_feature_level(), kInitialFeatureLevel) < view.feature_level();
+    return entry.second.max_feature_level() < view.feature_level();
   });
   if (view.cluster_id().empty() || survey_.nodes.size() < kReplicaCount) {
     fail({ErrorCode::kNoQuorum,

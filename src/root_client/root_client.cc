@@ -166,22 +166,6 @@ class RootClient::Implementation {
                                     std::move(callback));
   }
 
-  void check_feature_level(std::uint32_t feature_level, const std::string& feature,
-                           Callback<void> callback) {
-    control::Request request;
-    request.mutable_get_feature_level();
-    call_leader<std::uint32_t>(
-        {}, std::move(request),
-        [](control::Response&& response) { return response.feature_level(); },
-        [=, callback = std::move(callback)](const Result<std::uint32_t>& level) {
-          if (level && *level < feature_level) {
-            callback(make_feature_level_error(feature, feature_level));
-          } else {
-            callback(level.map([](std::uint32_t) {}));
-          }
-        });
-  }
-
   control::CreateVolumeRequest encode_creation(const CreateVolumeOptions& options) {
     control::CreateVolumeRequest create;
     create.set_request_key(encode_record(runtime.generate_random()));
@@ -639,11 +623,6 @@ void RootClient::start_upgrade(const std::string& daemon_path, double nodes_per_
   implementation_->call_leader(
       validation, std::move(request),
       [upgrade_id](control::Response&& /*response*/) { return upgrade_id; }, std::move(callback));
-}
-
-void RootClient::check_feature_level(std::uint32_t feature_level, const std::string& feature,
-                                     Callback<void> callback) {
-  implementation_->check_feature_level(feature_level, feature, std::move(callback));
 }
 
 void RootClient::finalize_upgrade(Callback<control::Finalization> callback) {

@@ -157,8 +157,6 @@ class RootClient : public VolumeLocator {
   // Also succeeds if the volume is already deleted.
   void delete_volume_by_id(VolumeId volume_id, Callback<void> callback);
 
-  // These, and a creation with layers, fail with kInvalidArgument below kCloneFeatureLevel.
-
   // Succeeds once every replica has the new parameters. The ttl counts from the last attachment.
   void update_volume(VolumeId volume_id, const VolumeUpdate& update, Callback<void> callback);
   // Clones the version of the first key that has a usable one, under a generated name.
@@ -179,15 +177,14 @@ class RootClient : public VolumeLocator {
   void publish_output(const std::string& name, VolumeId volume_id, Duration ttl,
                       Callback<void> callback);
   void delete_cache(const std::string& key, Callback<void> callback);
-  // Fails with kAlreadyExists if `key` was published after the creation of `clone_id`. Needs
-  // kPrivateVolumeFeatureLevel, since an earlier root ignores that condition.
+  // Fails with kAlreadyExists if `key` was published after the creation of `clone_id`.
   void delete_restored_version(const std::string& key, VolumeId clone_id, Callback<void> callback);
   // Needs kFullVersionFeatureLevel. See controller/catalog/full_versions.h.
   void mark_full_version(const control::MarkFullVersionRequest& mark, Callback<void> callback);
   // Ordered by key.
   void list_caches(Callback<std::vector<control::CacheSummary>> callback);
 
-  // Changes of tenants need kTenantFeatureLevel. An empty `quota_bytes` is unlimited.
+  // An empty `quota_bytes` is unlimited.
   void create_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
                      Callback<control::TenantSummary> callback);
   void update_tenant(const std::string& name, std::optional<std::uint64_t> quota_bytes,
@@ -236,13 +233,10 @@ class RootClient : public VolumeLocator {
   void start_upgrade(const std::string& daemon_path, double nodes_per_second,
                      Callback<std::uint64_t> callback);
   void cancel_upgrade(Callback<void> callback);
-  // Fails with kInvalidArgument, and names `feature`, if the cluster has a lower feature level.
-  void check_feature_level(std::uint32_t feature_level, const std::string& feature,
-                           Callback<void> callback);
   // One step towards the highest feature level. Repeat it until every node is marked.
   void finalize_upgrade(Callback<control::Finalization> callback);
 
-  // These four are in access_calls.cc, and fail with kInvalidArgument below kTenantFeatureLevel.
+  // These four are in access_calls.cc.
 
   void create_token(const CreateTokenOptions& options, Callback<IssuedToken> callback);
   // Ordered by id.

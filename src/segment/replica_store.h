@@ -10,7 +10,7 @@
 #include "segment/session_store.h"
 #include "segment/staged_payload.h"
 #include "wire/layers.h"
-#include "wire/legacy_registration.h"
+#include "wire/reader_digest.h"
 #include "wire/renewal.h"
 #include "wire/volume_state.h"
 

@@ -43,7 +43,49 @@ tl::unexpected<Error> make_corruption_error(std::string_view subject) {
                     subject);
 }
 
+struct UndoRecord {
+  std::size_t offset = 0;
+  Bytes old_bytes;
+};
+
+// Removes the last record from `records`. Returns nothing if that is malformed.
+std::optional<UndoRecord> take_last_undo_record(Bytes& records) {
+  if (records.size() < sizeof(std::uint64_t)) {
+    return std::nullopt;
+  }
+  const auto trailer = load_record<std::uint64_t>(records.last(sizeof(std::uint64_t)));
+  const std::size_t size = trailer & UINT16_MAX;
+  const std::size_t record_size = align_up(size, 8) + sizeof(trailer);
+  if (record_size > records.size()) {
+    return std::nullopt;
+  }
+  const UndoRecord record{trailer >> 16, records.last(record_size).first(size)};
+  records = records.first(records.size() - record_size);
+  return record;
+}
+
 }  // namespace
+
+std::string Segment::read_committed_node_record(Bytes memory) {
+  const auto& regions = *reinterpret_cast<const FixedRegions*>(memory.data());
+  std::vector<std::byte> copy(memory.begin(), memory.begin() + offsetof(FixedRegions, slots));
+  Bytes records = Bytes(regions.undo_log).first(std::min(regions.header.undo_bytes, kUndoLogBytes));
+  while (const std::optional<UndoRecord> record = take_last_undo_record(records)) {
+    if (record->offset + record->old_bytes.size() <= copy.size()) {
+      std::ranges::copy(record->old_bytes, copy.data() + record->offset);
+    }
+  }
+  const Bytes bytes = Bytes(copy).subspan(offsetof(FixedRegions, node_record));
+  return std::string(to_string_view(
+      bytes.first(std::min(load_record<SegmentHeader>(copy).node_record_bytes, bytes.size()))));
+}
+
+void Segment::store_node_record(std::string_view record) {
+  std::ranges::copy(record,
+                    modify(std::span(get_regions().node_record).first(record.size())).begin());
+  modify(get_header().node_record_bytes) = record.size();
+  commit();
+}
 
 Segment::Layout Segment::get_layout(std::size_t segment_bytes) {
   const std::size_t page_count = segment_bytes / kPageSize;
@@ -129,15 +171,10 @@ void Segment::roll_back(std::size_t kept_bytes) {
   Bytes records = Bytes(regions_->undo_log).first(regions_->header.undo_bytes);
   while (records.size() > kept_bytes) {
     mark_rare_branch("segment.roll_back");
-    RAMVOL_CHECK(records.size() >= sizeof(std::uint64_t));
-    const auto trailer = load_record<std::uint64_t>(records.last(sizeof(std::uint64_t)));
-    const std::size_t size = trailer & UINT16_MAX;
-    const std::size_t offset = trailer >> 16;
-    const std::size_t record_size = align_up(size, 8) + sizeof(trailer);
-    RAMVOL_CHECK(record_size <= records.size() && offset + size <= memory_.size());
+    const std::optional<UndoRecord> record = take_last_undo_record(records);
+    RAMVOL_CHECK(record && record->offset + record->old_bytes.size() <= memory_.size());
     call_store_hook();
-    std::memcpy(&memory_[offset], records.last(record_size).data(), size);
-    records = records.first(records.size() - record_size);
+    std::memcpy(&memory_[record->offset], record->old_bytes.data(), record->old_bytes.size());
   }
   publish_undo_log(records.size(), compute_crc32c(records));
 }

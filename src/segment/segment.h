@@ -33,6 +33,11 @@ class Segment {
   static Result<std::unique_ptr<Segment>> open(MutableBytes memory, Incarnation incarnation,
                                                SegmentHooks hooks);
 
+  // Returns the node record that open() would recover, without a store to `memory`.
+  static std::string read_committed_node_record(Bytes memory);
+  // Replaces and commits that record. It has at most kNodeRecordBytes.
+  void store_node_record(std::string_view record);
+
   [[nodiscard]] const FixedRegions& get_regions() const { return *regions_; }
   [[nodiscard]] const SegmentHeader& get_header() const { return regions_->header; }
   [[nodiscard]] std::span<const PageDescriptor> get_descriptors() const { return descriptors_; }

@@ -5,7 +5,6 @@
 #include "base/coverage.h"
 #include "raft/latest_renewal.h"
 #include "volume/fencing/attachment.h"
-#include "volume/readers/legacy/reader_registry.h"
 
 namespace ramvol {
 namespace {

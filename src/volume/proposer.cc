@@ -351,8 +351,6 @@ bool Proposer::append_proposal(Proposal proposal) {
       header.kind == EntryKind::kGrant ? static_cast<ReplicaId>(header.argument) : kNoReplica;
   if (header.kind == EntryKind::kGrant || header.kind == EntryKind::kSeal) {
     header.argument = get_aged_renewal_index();
-  } else if (header.kind == EntryKind::kReaderRenewal) {
-    readers_.add_legacy_digest(header);
   }
   appended_requests_.push_back({leader.append_entry(header, proposal.body, proposal.payload),
                                 proposal.requester, proposal.payload.size(), proposal.queue_time,

@@ -94,7 +94,6 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
     case RequestType::kRelease:
       return handle_attachment_request(requester, request, EntryKind::kRelease, trailer);
     case RequestType::kRenewReader:
-      readers_.record_legacy_reader();
       return handle_attachment_request(requester, request, EntryKind::kReaderRenewal, trailer);
     case RequestType::kSeal:
       return handle_exclusive_request(requester, request, EntryKind::kSeal, trailer);
@@ -271,7 +270,7 @@ void Replica::handle_salvage(const Requester& requester, const ClientRequest& re
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   CopyChunk chunk =
       build_copy_chunk(raft_.get_state(), page_guard_, {.first_key = *first_key}, parts);
-  // A salvage copies only pages, so it gets the form of chunk that release 0.3.0 also decodes.
+  // A salvage copies only pages, so it gets the form of chunk that every level decodes.
   chunk.snapshot.state.feature_level = 0;
   chunk.sessions.clear();
   responder_.send_response(requester, Verdict::kOk, encode_copy_chunk(chunk), parts);
@@ -331,7 +330,7 @@ bool Replica::process() {
   is_blocked |= has_unsent_entries || has_unsent_reads;
   responder_.set_congested(proposer_.is_waiting_for_admission() || has_unsent_reads ||
                            is_quorum_waiting_);
-  is_blocked |= readers_.send_responses();
+  readers_.send_responses();
   copy_target_.request_chunk();
   if (page_guard_.advance_verification()) {
     context_.raft.runtime.request_poll();

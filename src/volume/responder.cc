@@ -47,7 +47,7 @@ void Responder::send_response(const Requester& requester, Verdict verdict, Bytes
       .verdict = verdict,
       .flags = flags,
       .reader_flags = static_cast<std::uint8_t>(reader_flags),
-      .feature_level = static_cast<std::uint8_t>(requester.is_write ? 0 : state.feature_level),
+      .feature_level = static_cast<std::uint8_t>(state.feature_level),
       .last_log_index = std::max(store.log.get_last_index(), store.copy_state->floor_index)};
   const auto body = {get_record_bytes(response), configuration, parameters, trailer};
   if (payload.empty()) {

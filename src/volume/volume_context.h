@@ -28,7 +28,6 @@ struct Requester {
   std::uint64_t configuration_version = 0;
   bool asks_for_parameters = false;
   bool has_read_only_token = false;
-  bool is_write = false;
   // For the audit log, which must name the caller of an attach or a seal also after its connection
   // has closed.
   bool is_grant = false;

@@ -28,27 +28,22 @@ enum class RequestType : std::uint8_t {
   kGetVerifyReport = 9,  // Argument: the index of the kVerify entry. Response: a VerifyReport.
   // Followed by a PageKey. Argument: kSalvageKeepsLayers. Response: the copy chunk from that key.
   kSalvage = 10,
-  // Argument: a log index. Any replica answers with kIsUnchanged that it holds the watch, and
-  // without that flag once it has applied a later write. This notice is followed by the Duration
-  // that the client should wait before its next watch. See legacy_registration.h.
+  // Requests 11, 12 and 14 are from before kReaderSessionFeatureLevel. See
+  // ReaderService::answer_obsolete_request().
   kWatch = 11,
-  // The leader answers the next five. The first and the third are in legacy_registration.h, and
-  // the others in reader_session.h.
-  kReportFiles = 12,  // Followed by a ReaderReport. Response: a ReaderReportResult.
+  kReportFiles = 12,
   // Followed by a ReaderQuery. The response has kIsUnchanged if a reader is still not current.
   kAwaitReaders = 13,
-  kListRegisteredStreams = 14,  // Response: a StreamListHeader.
-  // These two need kReaderSessionFeatureLevel.
+  kListRegisteredStreams = 14,
   kPollSession = 15,  // Followed by a SessionPoll. Response: a SessionPollResult.
   kListHolds = 16,    // Followed by a HoldQuery. Response: a HoldListHeader.
   // Followed by a LeasePoll. Response: a LeaseNotice. It needs kReadLeaseFeatureLevel.
   kPollLease = 17,
-  // A client sends these two only to a cluster with kHolderActionFeatureLevel.
   kSealByHolder = 20,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 21,
   // Like a kRead of a sealed volume, but for the node cache of the client's machine. ReplicaNodes
   // precede the Extents. After any verdict but kOk, the client asks a replica. A response whose
-  // call_id is 0 is a progress notice. Needs kNodeCacheFeatureLevel.
+  // call_id is 0 is a progress notice.
   kCachedRead = 30,
   // Asks the node of the client's machine to renew a sealed volume. Followed by ReplicaNodes. Needs
   // kNodeRenewalFeatureLevel. See wire/node_renewal.h.
@@ -58,8 +53,9 @@ enum class RequestType : std::uint8_t {
 // Without it, a clone's replica sends no page: the copy would show zeros for the inherited ones.
 inline constexpr std::uint64_t kSalvageKeepsLayers = 1;
 
-inline constexpr Duration kMaxWatchTime = 1s;      // How long a client waits for a notice.
-inline constexpr Duration kMaxWatchDelay = 250ms;  // The limit of the Duration in a notice.
+// With Verdict::kBusy. The name of a holder is the only text of a replica that old clients show.
+inline constexpr std::string_view kOldClientNotice =
+    "(this ramvol is too old; upgrade it to 0.4.0 or later)";
 
 // Echoed in the response.
 struct CallTag {
@@ -149,9 +145,7 @@ struct ClientResponse {
   Verdict verdict = Verdict::kOk;
   std::uint8_t flags = 0;
   std::uint8_t reader_flags = 0;
-  // VolumeState::feature_level at log_index. It is 0 in the response to a write, where a client of
-  // release 0.3.0 takes it for a part of reader_flags.
-  std::uint8_t feature_level = 0;
+  std::uint8_t feature_level = 0;  // VolumeState::feature_level at log_index.
   LogIndex last_log_index = 0;  // No committed entry that the replica has ever stored is after it.
 
   [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }

@@ -18,8 +18,8 @@ class ClockedVolumeIo : public VolumeIo {
     release_with_action(ReleaseAction::kKeep, std::move(callback));
   }
 
-  // Like release_async(). An action other than kKeep needs the cluster secret and
-  // kHolderActionFeatureLevel, and fails with kExpired unless the attachment is still live.
+  // Like release_async(). An action other than kKeep needs the cluster secret, and fails with
+  // kExpired unless the attachment is still live.
   virtual void release_with_action(ReleaseAction action, Callback<void> callback) = 0;
 
   // Returns a write attachment's estimate of the volume's own clock, which has an arbitrary origin,

@@ -91,10 +91,10 @@ struct VolumeParameters {
   std::uint64_t size_bytes = 0;
   Duration ttl{};  // Zero: the volume is kept until it is deleted.
   VolumeKind kind = VolumeKind::kFiles;
-  // The root sets the rest, and only with kCloneFeatureLevel.
+  // The root sets the rest.
   std::uint8_t layer_count = 0;
-  std::uint8_t is_deleted = 0;         // It remains only as a layer.
-  Privacy privacy = Privacy::kShared;  // Needs kPrivateVolumeFeatureLevel.
+  std::uint8_t is_deleted = 0;  // It remains only as a layer.
+  Privacy privacy = Privacy::kShared;
   // Once every replica has applied the seal: the pages that stay reserved, at least 1. Else 0.
   std::uint32_t sealed_page_count = 0;
 

@@ -26,7 +26,7 @@ enum class EntryKind : std::uint8_t {
   // because replicas learn a new ttl at different indexes. Argument: the aged renewal index.
   kRetire = 8,
   kVerify = 9,
-  // These two need kHolderActionFeatureLevel. Each ends a live attachment, and is refused
+  // Each of these two ends a live attachment, and is refused
   // otherwise.
   kSealByHolder = 10,  // Argument: 1 to empty the list of layers.
   kRetireByHolder = 11,

@@ -52,8 +52,8 @@ class ReadLeaseIo {
   // Returns whether the streams fill a poll, and the leader refuses a lease on the whole volume.
   // The holder must then remove some.
   [[nodiscard]] virtual bool is_full() const = 0;
-  // Returns whether no lease can be expected soon: the group lacks kReadLeaseFeatureLevel or has
-  // too many holders, or the last poll has failed.
+  // Returns whether no lease can be expected soon: the group has too many holders, or the last
+  // poll has failed.
   [[nodiscard]] virtual bool is_unavailable() const = 0;
   // Returns nothing before the first grant, and after the end of a lease that had no streams.
   [[nodiscard]] virtual std::optional<Time> find_expiry_time() const = 0;

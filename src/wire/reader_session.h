@@ -159,8 +159,7 @@ struct HoldListHeader {
   static constexpr std::uint64_t kIsConfirmed = 1;
   // A session has timed out recently. Its reader may hold any orphan, and may still return.
   static constexpr std::uint64_t kHasUnknownHolds = 2;
-  // Readers without a session may be attached. See wire/legacy_registration.h.
-  static constexpr std::uint64_t kHasLegacyReaders = 4;
+  // Release 0.4.0 uses the flag 4.
 
   // The list has every hold on an orphan that was unlinked up to this index. It is 0 while a
   // session has not reported to this leader.

@@ -1,5 +1,4 @@
 // What an attachment offers to the file system for the sessions of readers (wire/reader_session.h).
-// It hides whether the group has kReaderSessionFeatureLevel.
 #pragma once
 
 #include <span>
@@ -12,22 +11,11 @@ namespace ramvol {
 
 // The answer to a HoldQuery. Its times are on the client's clock.
 struct ReaderHolds {
-  struct Range {
-    std::uint64_t first_id = 0;
-    std::uint64_t last_id = 0;  // Inclusive.
-    HoldKind kind = HoldKind::kRevocable;
-  };
-
-  std::vector<Range> ranges;  // In any order. They can overlap.
+  std::vector<InodeHold> inodes;
   LogIndex passed_index = 0;  // See HoldListHeader.
   bool has_unknown_holds = false;
   // Each reader with a hold that is not HoldKind::kRevocable still had it at this time.
   Time confirmation_time{};
-
-  // A reader without a session registers a file only when it opens it, which can follow its unlink.
-  // The list then covers only the unlinks that were stored by max_store_time, and gets outdated.
-  Time max_store_time = kNever;
-  Time expiry_time = kNever;
 };
 
 // No callback runs inside its call.

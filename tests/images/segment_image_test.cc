@@ -1,9 +1,12 @@
 // The segments that any version left must recover warm: with the root's records, the pages, the log
 // and the attachment, and without an election. Each image is one node of a cluster of three.
+#include "control/records.pb.h"
+#include "daemon/unsupported_releases.h"
 #include "images/image_files.h"
+#include "segment/segment.h"
 #include "sim/cluster/registered_reader.h"
 #include "sim/scenarios/clone_scenario.h"
-#include "wire/legacy_registration.h"
+#include "wire/reader_digest.h"
 
 namespace ramvol::sim {
 namespace {
@@ -47,6 +50,21 @@ void create_images() {
   store_images(cluster, "");
 }
 
+// Only the finalization by release 0.4.0 lets this daemon open such a segment. This does the least
+// that it can have done: the root's records, the logs and the replicas keep their earlier level.
+void finalize_segment(SimulatedNode& node) {
+  if (check_stored_cluster(node.get_segment())) {
+    return;
+  }
+  control::LocalRecord record;
+  ASSERT_TRUE(record.ParseFromString(Segment::read_committed_node_record(node.get_segment())));
+  record.mutable_view()->set_feature_level(kMinFeatureLevel);
+  const auto segment = Segment::open(node.get_segment(), node.get_incarnation(), {}).value();
+  segment->store_feature_level(kMinFeatureLevel);
+  segment->store_node_record(record.SerializeAsString());
+  ASSERT_OK(check_stored_cluster(node.get_segment()));
+}
+
 void restore_images(SimulatedCluster& cluster, const std::filesystem::path& directory,
                     const std::string& prefix = "") {
   for (SimulatedNode& node : cluster.get_nodes()) {
@@ -54,6 +72,7 @@ void restore_images(SimulatedCluster& cluster, const std::filesystem::path& dire
     Bytes input = to_bytes(image);
     const ImageHeader header = consume_record<ImageHeader>(input).value();
     node.restore_anchor(header.incarnation, input);
+    finalize_segment(node);
     node.get_clock().reset_time(header.time);
   }
 }

@@ -13,6 +13,7 @@ from test_released_upgrade import finalize_upgrade, upgrade_daemons
 pytestmark = requires_releases
 
 
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_daemon_under_an_old_anchor_has_one_thread(start_cluster, release, monkeypatch):
     """Those anchors can abort when a second thread of their daemon exits."""
     anchor_path = get_released_program(release, "ramvol-anchor")
@@ -26,7 +27,6 @@ def test_daemon_under_an_old_anchor_has_one_thread(start_cluster, release, monke
     assert {cluster.get_daemon(name).num_threads() for name in cluster.anchors} == {1}
 
 
-@pytest.mark.parametrize("release", ["0.4.0"])
 def test_upgrade_that_ends_an_anchor_loses_nothing_and_can_be_repeated(
     cluster_directory_factory, release, tmp_path
 ):

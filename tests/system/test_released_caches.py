@@ -1,7 +1,5 @@
 """A full cache fails only one job, whichever release its client and its daemons have."""
 
-import pytest
-
 from harness.programs import RAMVOLD
 from harness.releases import requires_releases, run_released_cluster
 from test_released_upgrade import upgrade_daemons
@@ -18,7 +16,6 @@ def assert_full_cache_recovers(client, key):
     assert [result.returncode for result in results] == [0, 1, 0]
 
 
-@pytest.mark.parametrize("release", ["0.4.0"])
 def test_full_cache_recovers_at_each_step_of_an_upgrade(cluster_directory_factory, release):
     with run_released_cluster(cluster_directory_factory(), 3, "256MiB", release) as old_client:
         client = old_client.use_current_program()

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.front_ends import StartError, mount_volume
+from harness.front_ends import mount_volume
 from harness.programs import RAMVOLD
 from harness.releases import get_daemon_path, requires_releases, run_released_cluster
 from harness.waiting import wait_until
@@ -45,16 +45,10 @@ def test_mapping_follows_writes_across_an_upgrade(old_cluster, old_mount):
                 assert read_mapped_data() == contents
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
 def test_leased_reader_follows_an_old_writer_after_the_finalization(old_cluster):
     cluster = old_cluster.use_current_program()
     with mount_volume(old_cluster, "files") as writer:
         cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
-        with (
-            pytest.raises(StartError, match="needs feature_level=3"),
-            mount_volume(cluster, "files", "--read-only", "--lease-reads"),
-        ):
-            pass
         cluster.run("cluster", "upgrade", "--finalize")
         with mount_volume(cluster, "files", "--read-only", "--lease-reads") as reader:
             for index in range(200):
@@ -79,7 +73,6 @@ def test_reader_drops_its_pages_beside_an_old_leader_without_a_majority(old_clus
 
 
 def test_ttls_survive_an_upgrade_and_a_rollback(old_cluster):
-    """The last daemons are old, and find a reader's digest in the log and in the segment."""
     cluster = old_cluster.use_current_program()
     with mount_volume(old_cluster, old_cluster.create_volume("idle", "--ttl", "1h")) as writer:
         (writer.path / "file").write_bytes(b"idle")

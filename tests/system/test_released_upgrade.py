@@ -199,7 +199,6 @@ def test_jobs_on_clones_and_caches_span_each_step_of_an_upgrade(old_cluster, tmp
         assert result.stdout == b"0\n1\n2\n"
 
 
-@pytest.mark.parametrize("release", ["0.4.0"])
 def test_tenant_keeps_its_tokens_outputs_and_caches_through_an_upgrade(old_cluster, tmp_path):
     """Each step has jobs of both releases, and an output whose job spans the step."""
     cluster = old_cluster.use_current_program()
@@ -256,6 +255,8 @@ def test_volumes_are_rebuilt_between_old_and_new_daemons(old_cluster):
 
 def test_finalization_is_refused_while_one_node_is_old(old_cluster):
     cluster = old_cluster.use_current_program()
+    result = cluster.run("cluster", "upgrade", "--finalize", check=False)
+    assert "the root leader runs" in assert_error(result, "invalid_argument")
     upgrade_daemons(cluster, RAMVOLD)
     old_cluster.start_node("node-5")
     result = cluster.run("cluster", "upgrade", "--finalize", check=False)

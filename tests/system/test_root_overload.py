@@ -7,15 +7,6 @@ import time
 
 import pytest
 
-from harness.known_issues import GOOGLETEST_FAILURE, mark_known_issue, run_disabled_test
-
-
-@pytest.mark.long_fault
-@mark_known_issue("without gateways, a job fails after a minute in the backlog of handshakes",
-                  failure=GOOGLETEST_FAILURE)
-def test_job_behind_a_long_backlog():
-    run_disabled_test("sim_test", "RootBacklog.DISABLED_FailsNoJobThatWaitsForOverAMinute")
-
 
 @pytest.mark.timeout(300)
 def test_burst_of_jobs_on_a_starved_root_leader(start_cluster, is_full_size, request):

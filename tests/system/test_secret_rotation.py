@@ -55,7 +55,6 @@ def test_a_rotation_under_checked_load_fails_no_job(start_cluster, uses_namespac
     secret_path, operator = create_secret(cluster)
     runner, _ = cluster.issue_token("--tenant", "default")
     cluster.write_volume(cluster.create_volume("disk", kind="block"), b"data")
-    legacy_holder = cluster.use_token("disk", "--legacy")
     resume_path, report_path = cluster.make_path("resume"), cluster.make_path("report.json")
     jobs = [start_cache_job(cluster, "a", resume_path), start_cache_job(runner, "b", resume_path)]
     with report_path.open("wb") as report_file:
@@ -73,7 +72,6 @@ def test_a_rotation_under_checked_load_fails_no_job(start_cluster, uses_namespac
     assert list_terms(operator) == terms and len(terms) == 6
     assert [(node["anchor_pid"], node["daemon_pid"]) for node in operator.list_nodes()] == processes
     assert_denied(cluster)
-    assert_denied(legacy_holder, "read", "disk")
     assert bench.wait(60) == 0, bench_log_path.read_text()
     report = json.loads(report_path.read_text())
     assert (report["errors"], report["violations"]) == ({}, {})

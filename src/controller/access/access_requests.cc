@@ -33,12 +33,6 @@ Result<void> check_creator(const AccessTable& table, const Claims& caller) {
 
 void Controller::start_access_request(const RequestOrigin& origin,
                                       const control::Request& request) {
-  if (state_.get_feature_level() < kTenantFeatureLevel) {
-    return context_.respond_done(
-        origin, make_feature_level_error(request.has_rotate_secret() ? "the rotation of the secret"
-                                                                     : "a token with an id",
-                                         kTenantFeatureLevel));
-  }
   const Claims caller = context_.get_principal(origin).claims;
   control::Response response;
   if (request.has_list_tokens_after()) {

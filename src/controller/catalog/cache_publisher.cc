@@ -134,19 +134,14 @@ Result<void> publish_version(ClusterState& state, TenantId tenant_id, const Clai
   record.set_publication_id(state.allocate_sequence());
   const control::CacheRecord* previous_record =
       state.get_caches().find_record({tenant_id, request.key()});
-  // Without stored deletions, the job may have started before one that has taken effect.
-  const std::uint64_t own_start = state.get_feature_level() >= kRootLeaseFeatureLevel
-                                      ? request.volume_id()
-                                      : record.publication_id();
+  const std::uint64_t own_start = request.volume_id();
   record.set_lifetime_start(previous_record != nullptr
                                 ? std::min(get_lifetime_start(*previous_record), own_start)
                                 : own_start);
   record.set_ttl_ns(request.ttl_ns());
-  if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
-    control::CachePublisher rights = describe_publisher(publisher, tenant_id);
-    restrict_publisher(*volume, request.key(), rights);
-    record_publisher(rights, record);
-  }
+  control::CachePublisher rights = describe_publisher(publisher, tenant_id);
+  restrict_publisher(*volume, request.key(), rights);
+  record_publisher(rights, record);
   state.get_caches().put_record(std::move(record));
   mark_published(state, *volume);
   return Result<void>();
@@ -177,10 +172,8 @@ Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
   const bool is_spared = record != nullptr && request.max_publication_id() != 0 &&
                          get_lifetime_start(*record) > request.max_publication_id();
   // The deletion is stored first, so that no failover leaves an erased key without it.
-  if (state.get_feature_level() >= kRootLeaseFeatureLevel) {
-    state.get_key_deletions().record_deletion(
-        key, is_spared ? request.max_publication_id() + 1 : state.allocate_sequence());
-  }
+  state.get_key_deletions().record_deletion(
+      key, is_spared ? request.max_publication_id() + 1 : state.allocate_sequence());
   if (record != nullptr && !is_spared) {
     erase_cache(state, key);
   }

@@ -1,4 +1,4 @@
-// The Controller's handling of the requests that need kCloneFeatureLevel.
+// The Controller's handling of the requests for clones, caches and updates of volumes.
 #include "base/error.h"
 #include "base/feature_level.h"
 #include "control/limits.h"
@@ -14,11 +14,6 @@ namespace ramvol {
 
 void Controller::start_clone_request(const RequestOrigin& origin, const control::Request& request,
                                      Duration timeout) {
-  if (state_.get_feature_level() < kCloneFeatureLevel &&
-      !is_salvage_update(state_, request.update_volume())) {
-    return context_.respond_done(origin,
-                                 make_feature_level_error("this request", kCloneFeatureLevel));
-  }
   if (state_.get_feature_level() < kFullVersionFeatureLevel && request.has_mark_full_version()) {
     return context_.respond_done(
         origin, make_feature_level_error("this request", kFullVersionFeatureLevel));

@@ -139,13 +139,9 @@ Resolution resolve_parent(ClusterState& state, control::CreateVolumeRequest& req
 
 Resolution resolve_keys(ClusterState& state, control::CreateVolumeRequest& request,
                         const CloneTiming& timing) {
-  if (state.get_feature_level() >= kPrivateVolumeFeatureLevel) {
-    auto parameters = decode_record<VolumeParameters>(request.parameters());
-    parameters.privacy = Privacy::kPrivate;
-    request.set_parameters(encode_record(parameters));
-  } else if (std::ranges::any_of(request.source().cache_keys(), is_key_prefix)) {
-    return make_feature_level_error("a key that ends in '*'", kPrivateVolumeFeatureLevel);
-  }
+  auto parameters = decode_record<VolumeParameters>(request.parameters());
+  parameters.privacy = Privacy::kPrivate;
+  request.set_parameters(encode_record(parameters));
   const std::string& first_key = get_first_key(request.source());
   const bool is_export = request.source().job_kind() == control::JOB_EXPORT;
   std::uint32_t skipped_key_bits = 0;

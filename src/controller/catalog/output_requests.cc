@@ -1,4 +1,4 @@
-// The Controller's handling of the requests that need kPrivateVolumeFeatureLevel.
+// The Controller's handling of the requests for the outputs of jobs.
 #include "base/feature_level.h"
 #include "control/limits.h"
 #include "controller/catalog/output_publisher.h"
@@ -8,10 +8,6 @@ namespace ramvol {
 
 void Controller::start_output_request(const RequestOrigin& origin, const control::Request& request,
                                       Duration timeout) {
-  if (state_.get_feature_level() < kPrivateVolumeFeatureLevel) {
-    return context_.respond_done(origin,
-                                 make_feature_level_error("an output", kPrivateVolumeFeatureLevel));
-  }
   const Result<void> validation = request.has_create_output()
                                       ? validate_output_request(request.create_output())
                                       : validate_ttl(Duration(request.publish_output().ttl_ns()));

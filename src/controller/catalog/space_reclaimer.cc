@@ -94,8 +94,7 @@ NodeSpace get_cache_space(const Node& node) {
 bool SpaceReclaimer::reclaim_space(const Request& request, EvictionPlan& plan) {
   release_expired_claims();
   release_claim(request.volume);
-  if (state_.get_feature_level() < kTenantFeatureLevel ||
-      request.choose_nodes(get_cache_space).empty()) {
+  if (request.choose_nodes(get_cache_space).empty()) {
     return false;
   }
   const TenantId tenant_id = request.volume.tenant_id;

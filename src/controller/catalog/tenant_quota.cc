@@ -69,7 +69,7 @@ Result<QuotaDecision> plan_quota(ClusterState& state, const QuotaRequest& reques
     if (plan.is_full()) {
       return QuotaDecision::kPending;
     }
-    if (state.get_feature_level() >= kTenantFeatureLevel && plan.add_next_key(tenant_id)) {
+    if (plan.add_next_key(tenant_id)) {
       continue;
     }
     if (fits_count) {

@@ -27,9 +27,6 @@ void Controller::start_tenant_request(const RequestOrigin& origin,
         state_, context_.get_principal(origin).claims, request.list_tenants_after());
     return context_.respond(origin, std::move(response));
   }
-  if (state_.get_feature_level() < kTenantFeatureLevel) {
-    return context_.respond_done(origin, make_feature_level_error("a tenant", kTenantFeatureLevel));
-  }
   if (request.has_delete_tenant_id()) {
     const TenantId tenant_id{request.delete_tenant_id()};
     return context_.respond_done(origin, delete_tenant(state_, tenant_id).map([&] {

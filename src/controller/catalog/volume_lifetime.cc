@@ -17,8 +17,7 @@ bool may_have_unknown_clone(const ClusterState& state, const Volume& volume) {
       volume.is_retired && !volume.is_sealed && volume.parameters.is_deleted == 0;
   const bool may_be_layer = volume.parameters.kind == VolumeKind::kFiles &&
                             !volume.lineage.was_unsealed() && !is_unsealed_for_good;
-  return may_be_layer && state.get_feature_level() >= kCloneFeatureLevel &&
-         state.is_from_earlier_epoch(volume.volume_id) &&
+  return may_be_layer && state.is_from_earlier_epoch(volume.volume_id) &&
          !(volume.lineage.is_deleted_on_request() && state.knows_all_clones());
 }
 
@@ -100,8 +99,7 @@ void delete_expired_volume(ClusterState& state, Volume& volume) {
 
 void delete_volume_on_request(ClusterState& state, Volume& volume) {
   record_name_end(state, volume, state.get_next_sequence());
-  if (state.get_feature_level() >= kCloneFeatureLevel &&
-      state.is_from_earlier_epoch(volume.volume_id)) {
+  if (state.is_from_earlier_epoch(volume.volume_id)) {
     state.update_volume(volume, [&] { volume.lineage.set_is_deleted_on_request(true); });
   }
   delete_volume(state, volume);

@@ -70,18 +70,6 @@ void shrink_reservation(ClusterState& state, Volume& volume) {
 
 }  // namespace
 
-bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request) {
-  const Volume* volume = state.find_volume(VolumeId{request.volume_id()});
-  if (volume == nullptr || request.has_size_bytes() || !request.has_ttl_ns()) {
-    return false;
-  }
-  const Duration ttl(request.ttl_ns());
-  const bool is_removal = ttl == 0s && (volume->label.possibly_incomplete() ||
-                                        volume->own_state == control::VOLUME_LOST);
-  // `volume salvage` of release 0.3.0 first tests for this feature with an update to the same ttl.
-  return is_removal || (ttl == kPartialCopyTtl && ttl == volume->parameters.ttl);
-}
-
 Result<bool> start_update(ControllerContext& context, Volume& volume,
                           const control::UpdateVolumeRequest& request, bool may_wait) {
   ClusterState& state = context.state;
@@ -98,8 +86,9 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
                       "when its last reader has left",
                       volume.get_name());
   }
-  if (volume.parameters.is_unpublished_output() && request.has_ttl_ns() &&
-      !is_salvage_update(state, request)) {
+  const bool keeps_lost_source = volume.own_state == control::VOLUME_LOST &&
+                                 !request.has_size_bytes() && request.ttl_ns() == 0;
+  if (volume.parameters.is_unpublished_output() && request.has_ttl_ns() && !keeps_lost_source) {
     return make_error(ErrorCode::kBusy, "volume={} gets its ttl when its job publishes it as {}",
                       volume.get_name(), volume.label.output_name());
   }
@@ -165,8 +154,7 @@ void reconcile_parameters(ControllerContext& context, Volume& volume) {
   if (volume.is_root()) {
     return;
   }
-  if (context.state.get_feature_level() >= kCloneFeatureLevel &&
-      (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0))) {
+  if (volume.is_shrinking || (volume.is_sealed && volume.parameters.sealed_page_count == 0)) {
     shrink_reservation(context.state, volume);
   }
   const QualifiedName* key = context.state.get_caches().find_key(volume.volume_id);

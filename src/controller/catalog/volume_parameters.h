@@ -13,10 +13,6 @@ namespace ramvol {
 // Added to the ttl on the replicas while it is suspended, so that a recovered root learns both.
 inline constexpr Duration kTtlSuspension = kMaxTtl;
 
-// Returns whether `request` keeps the lost source or the copy of a salvage. That needs no
-// feature level.
-bool is_salvage_update(ClusterState& state, const control::UpdateVolumeRequest& request);
-
 // Changes the record and returns true, or leaves it unchanged. Idempotent. With `may_wait`, it
 // returns false while evictions free the space for a larger size.
 Result<bool> start_update(ControllerContext& context, Volume& volume,

@@ -53,8 +53,7 @@ const control::ClusterView& Membership::get_view() {
     view_.set_configuration(encode_configuration(root.get_configuration()));
     view_.set_feature_level(state_.get_feature_level());
     view_.set_node_count(state_.get_recovery_node_count());
-    // Incarnations are random, so the first ones are a uniform sample, and a stable one. It has the
-    // dead nodes too, for root_client/unfinalized_recovery.h.
+    // Incarnations are random, so the first ones are a uniform sample, and a stable one.
     view_.clear_other_addresses();
     for (const auto& [incarnation, node] : state_.get_nodes()) {
       if (std::cmp_equal(view_.other_addresses_size(), ControlTuning::kAddressSampleSize)) {
@@ -163,7 +162,7 @@ Node* Membership::open_session(ConnectionId connection_id,
     return nullptr;
   }
   if (const std::uint32_t feature_level = state_.get_feature_level();
-      feature_level > std::max(registration.segment_feature_level(), kInitialFeatureLevel)) {
+      feature_level > registration.segment_feature_level()) {
     reject_session(
         connection_id,
         fmt::format("the cluster has feature_level={}, which this node's daemon does not "
@@ -272,8 +271,7 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
     node.record.set_capacity_bytes(registration.capacity_bytes());
     node.record.set_max_replica_count(registration.max_replica_count());
     // Every node knows the root's voters.
-    node.record.set_is_uncounted(state_.get_feature_level() >= kRootLeaseFeatureLevel &&
-                                 !node.has_root_replica);
+    node.record.set_is_uncounted(!node.has_root_replica);
   });
   node.is_joining = true;
   spdlog::info("node={} joined: incarnation={} address={} failure_domain={}", node.get_name(),

@@ -232,9 +232,9 @@ tl::expected<RebuildPlan, PlanFailure> plan_replacement(const ControllerContext&
 bool is_on_refusing_node(const PlacedReplica* replica) { return is_refusing_peers(*replica->node); }
 
 // `kept` are all targets.
-bool should_copy_early(const ClusterState& state, const Volume& volume, const Replicas& kept) {
+bool should_copy_early(const Volume& volume, const Replicas& kept) {
   return std::ranges::count_if(kept, is_on_refusing_node) == 1 && !volume.is_root() &&
-         !volume.has_pending_intent() && state.get_feature_level() >= kEarlyCopyFeatureLevel;
+         !volume.has_pending_intent();
 }
 
 // An early copy leaves space and copy slots for the rebuilds of replicas that are certainly lost.
@@ -290,7 +290,7 @@ std::optional<RebuildNeed> find_rebuild_need(const ControllerContext& context,
   }
   const bool is_incomplete = !targets.failed.empty() || targets.get_size() < kReplicaCount;
   if (!is_incomplete && targets.draining.empty()) {
-    if (should_copy_early(context.state, volume, targets.kept)) {
+    if (should_copy_early(volume, targets.kept)) {
       return RebuildNeed{RebuildPriority::kEarlyCopy, /*is_caused_by_silence=*/true};
     }
     const bool is_needed = targets.get_size() < get_voter_count(context.state, volume) ||
@@ -345,7 +345,7 @@ tl::expected<RebuildPlan, PlanFailure> plan_rebuild(const ControllerContext& con
   }
   const std::size_t voter_count = get_voter_count(context.state, volume);
   if (targets.kept.size() == targets.get_size() && targets.kept.size() >= voter_count) {
-    if (should_copy_early(context.state, volume, targets.kept)) {
+    if (should_copy_early(volume, targets.kept)) {
       return plan_early_copy(context, volume, targets.kept);
     }
     if (needs_first_intent(volume)) {

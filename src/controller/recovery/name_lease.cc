@@ -157,11 +157,6 @@ void NameLease::store_set(control::GrantorSet set) {
 }
 
 void NameLease::update_grantors() {
-  if (state_.get_feature_level() < kRootLeaseFeatureLevel) {
-    // A recovery at the next level outwaits this too, so the finalization delays no request.
-    context_.lease_end_time = context_.runtime.get_time() + ControlTuning::kNameLeaseDuration;
-    return;
-  }
   if (get_set().version() == 0) {
     // A node that has no set of this epoch takes the root's voters for the grantors.
     control::GrantorSet set;

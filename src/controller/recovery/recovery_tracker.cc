@@ -108,7 +108,6 @@ void RecoveryTracker::update_recovery() {
   const bool knows_node_count = recovery.previous_node_count() > 0 || has_waited;
   clock_.advance(context_.runtime.get_time());
   const bool has_outwaited_lease =
-      state_.get_feature_level() < kRootLeaseFeatureLevel ||
       clock_.get_elapsed() - start_time_ >= ControlTuning::kNameLeaseWait;
   if (!recovery.serves_names() && has_outwaited_lease &&
       (has_waited || (knows_node_count && survey.unreported_count == survey.refusing_count))) {

@@ -300,9 +300,7 @@ void ClusterState::reassess_inherited_volumes() {
   }
 }
 
-std::uint32_t ClusterState::get_feature_level() const {
-  return std::max(record_.feature_level(), kInitialFeatureLevel);
-}
+std::uint32_t ClusterState::get_feature_level() const { return record_.feature_level(); }
 
 void ClusterState::raise_feature_level(std::uint32_t feature_level) {
   if (feature_level > get_feature_level()) {

@@ -154,13 +154,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
   const bool is_growing =
       transaction.added_page_count > 0 ||
       (transaction.added_page_count == 0 && transaction.added_metadata_bytes > 0);
-  const bool may_delete = !orphan_readers_.is_list_outdated(call_time);
   if (is_growing) {
-    if (!may_delete &&
-        (checkpointer_.is_low_on_space(get_stored_budget_after(transaction)) ||
-         !get_budget_after(transaction).is_within_quota(transaction.added_page_count > 0))) {
-      return tl::unexpected(EAGAIN);
-    }
     const FileResult<void> space = reclaim_space(transaction, call_time);
     if (!space && space.error() == ENOSPC && options_.change_log) {
       options_.change_log->record_refusal(get_tree(), get_budget_after(transaction));
@@ -168,7 +162,7 @@ FileResult<void> JournalWriter::commit_transaction(Transaction& transaction, Tim
     RAMVOL_RETURN_IF_ERROR(space);
   }
   // The journal needs space too, or a volume full of orphans would write checkpoints continually.
-  for (std::size_t count = 0; may_delete && count < kMaxOrphansPerCall &&
+  for (std::size_t count = 0; count < kMaxOrphansPerCall &&
                               checkpointer_.is_low_on_space(get_stored_budget_after(transaction)) &&
                               delete_oldest_orphan(transaction.inode_id);) {
     ++count;

@@ -41,13 +41,6 @@ bool OrphanReaders::are_holds_confirmed(Time call_time) const {
   return confirmation_time_ - kHoldGracePeriod >= call_time;
 }
 
-bool OrphanReaders::is_list_outdated(Time call_time) const {
-  return session_io_ != nullptr && !tree_.get_orphan_ids().empty() &&
-         session_io_->get_flagged_writes().has_readers >=
-             std::max<LogIndex>(pipeline_.get_log_index(), 1) &&
-         list_time_ < call_time && list_expiry_time_ < channel_.get_time();
-}
-
 void OrphanReaders::await_check(Callback<void> callback) {
   callbacks_.push_back(std::move(callback));
   pipeline_.send_all_batches();
@@ -64,7 +57,7 @@ Time OrphanReaders::poll() {
     return kNever;
   }
   const Time now = channel_.get_time();
-  record_stored_orphans(now);
+  record_stored_orphans();
   if (now >= get_request_time()) {
     has_request_ = true;
     last_request_time_ = now;
@@ -78,26 +71,23 @@ Time OrphanReaders::poll() {
   return get_request_time();
 }
 
-void OrphanReaders::record_stored_orphans(Time now) {
+void OrphanReaders::record_stored_orphans() {
   const std::size_t previous_count = stored_count_;
   for (; stored_count_ < unchecked_orphans_.size() &&
          unchecked_orphans_[stored_count_].sequence <= pipeline_.get_acknowledged_sequence();
        ++stored_count_) {
     unchecked_orphans_[stored_count_].log_index = pipeline_.get_log_index();
-    unchecked_orphans_[stored_count_].store_time = now;
   }
   if (stored_count_ > previous_count &&
       session_io_->get_flagged_writes().has_readers < pipeline_.get_log_index()) {
-    take_checked_orphans(pipeline_.get_log_index(), kNever);
+    take_checked_orphans(pipeline_.get_log_index());
     run_callbacks({});
   }
 }
 
-std::vector<InodeId> OrphanReaders::take_checked_orphans(LogIndex passed_index,
-                                                         Time max_store_time) {
+std::vector<InodeId> OrphanReaders::take_checked_orphans(LogIndex passed_index) {
   std::vector<InodeId> inode_ids;
-  for (; stored_count_ > 0 && unchecked_orphans_.front().log_index <= passed_index &&
-         unchecked_orphans_.front().store_time <= max_store_time;
+  for (; stored_count_ > 0 && unchecked_orphans_.front().log_index <= passed_index;
        --stored_count_) {
     unchecked_ids_.erase(inode_ids.emplace_back(unchecked_orphans_.front().inode_id));
     unchecked_orphans_.pop_front();
@@ -113,8 +103,7 @@ Time OrphanReaders::get_request_time() const {
     return stored_count_ > 0 || !uses_.empty() ? last_request_time_ + kBackgroundListInterval
                                                : kNever;
   }
-  if (stored_count_ == 0 && !unchecked_orphans_.empty() && uses_.empty() &&
-      !is_list_outdated(kNever)) {
+  if (stored_count_ == 0 && !unchecked_orphans_.empty() && uses_.empty()) {
     return kNever;  // Only the unlinks that are not stored yet can give space.
   }
   const bool is_new_question =
@@ -130,11 +119,8 @@ void OrphanReaders::handle_list(const Result<ReaderHolds>& holds) {
     run_callbacks(tl::unexpected(holds.error()));
     return;
   }
-  list_time_ = last_request_time_;
-  list_expiry_time_ = holds->expiry_time;
   confirmation_time_ = holds->confirmation_time;
-  const std::vector<InodeId> checked_ids =
-      take_checked_orphans(holds->passed_index, holds->max_store_time);
+  const std::vector<InodeId> checked_ids = take_checked_orphans(holds->passed_index);
   // A new leader lacks the holds of the sessions that have not reported to it.
   if (holds->passed_index > 0 && holds->has_unknown_holds) {
     for (auto& [inode_id, use] : uses_) {
@@ -153,12 +139,9 @@ void OrphanReaders::handle_list(const Result<ReaderHolds>& holds) {
 void OrphanReaders::add_uses(const ReaderHolds& holds) {
   const absl::btree_set<InodeId>& orphan_ids = tree_.get_orphan_ids();
   absl::btree_map<InodeId, HoldKind> kinds;
-  for (const ReaderHolds::Range& range : holds.ranges) {
-    for (auto id = orphan_ids.lower_bound(range.first_id);
-         id != orphan_ids.end() && *id <= range.last_id; ++id) {
-      if (!tree_.get_inode(*id).is_unnamed()) {
-        kinds[*id] = std::max(kinds[*id], range.kind);
-      }
+  for (const auto& [inode_id, kind] : holds.inodes) {
+    if (orphan_ids.contains(inode_id) && !tree_.get_inode(inode_id).is_unnamed()) {
+      kinds[inode_id] = std::max(kinds[inode_id], kind);
     }
   }
   std::uint64_t free_token_pages = channel_.get_info().size_bytes / kPageSize / kTokenHoldDivisor;

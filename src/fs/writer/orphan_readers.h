@@ -36,8 +36,6 @@ class OrphanReaders {
   [[nodiscard]] const absl::btree_map<InodeId, ReaderUse>& get_uses() const { return uses_; }
   // Returns whether a running reader held each orphan with kHeld well after `call_time`.
   [[nodiscard]] bool are_holds_confirmed(Time call_time) const;
-  // Returns whether a reader without a session may have opened an unused orphan before `call_time`.
-  [[nodiscard]] bool is_list_outdated(Time call_time) const;
 
   // Calls `callback` once the uses may have changed, and never inside this call.
   void await_check(Callback<void> callback);
@@ -49,11 +47,10 @@ class OrphanReaders {
     InodeId inode_id = 0;
     std::uint64_t sequence = 0;
     LogIndex log_index = 0;  // Not before its unlink, once that is stored.
-    Time store_time = kNever;
   };
 
-  void record_stored_orphans(Time now);
-  std::vector<InodeId> take_checked_orphans(LogIndex passed_index, Time max_store_time);
+  void record_stored_orphans();
+  std::vector<InodeId> take_checked_orphans(LogIndex passed_index);
   [[nodiscard]] Time get_request_time() const;
   void handle_list(const Result<ReaderHolds>& holds);
   void add_uses(const ReaderHolds& holds);
@@ -70,8 +67,6 @@ class OrphanReaders {
   std::vector<Callback<void>> callbacks_;
   HoldQuery last_query_;
   Time last_request_time_{};
-  Time list_time_{};  // Of the last request that has succeeded.
-  Time list_expiry_time_{};
   Time confirmation_time_{};
   bool has_request_ = false;
 };

@@ -8,7 +8,6 @@
 #include "base/tuning.h"
 #include "raft/copy_log.h"
 #include "volume/apply.h"
-#include "volume/readers/legacy/reader_registry.h"
 
 namespace ramvol {
 

@@ -20,20 +20,23 @@ bool ReaderService::check_leadership() {
   const Leader* leader = raft_.get_leader();
   if (leadership_ &&
       (leader == nullptr || leader->get_leadership_id() != leadership_->leadership_id)) {
-    end_leadership(Verdict::kNotLeader);
+    abort_requests(Verdict::kNotLeader);
   }
   if (!leadership_ && leader != nullptr && leader->is_serving()) {
     const RaftState& state = raft_.get_state();
     const Duration now = context_.raft.get_running_time();
+    const ReaderDigest digest = state.store.load_reader_digest();
+    const bool has_digest_readers =
+        digest.id_sum != 0 && state.get_group_time() < digest.expiry_time;
     leadership_ = std::make_unique<Leadership>(Leadership{
         leader->get_leadership_id(),
         SessionTable(state.store.sessions.get_records(), state.store.get_applied_index(), now),
-        now + (get_volume_state().reader_expiry_time - state.get_group_time()), now});
+        has_digest_readers ? now + kReaderLeaseDuration : now, now});
   }
   return leadership_ != nullptr;
 }
 
-void ReaderService::end_leadership(Verdict verdict) {
+void ReaderService::abort_requests(Verdict verdict) {
   if (const std::unique_ptr<Leadership> leadership = std::move(leadership_)) {
     for (const auto& [reader_id, pending] : leadership->polls) {
       responder_.send_response(pending.requester, verdict);
@@ -48,12 +51,6 @@ void ReaderService::end_leadership(Verdict verdict) {
   update_charged_bytes();
 }
 
-void ReaderService::abort_requests(Verdict verdict) {
-  end_leadership(verdict);
-  legacy_registry_.abort_requests(verdict);
-  legacy_watches_.abort_watches();
-}
-
 void ReaderService::update_charged_bytes() {
   context_.set_reader_bytes(charged_bytes_, leadership_ ? leadership_->table.get_heap_bytes() +
                                                               (leadership_->polls.size() +
@@ -65,9 +62,6 @@ void ReaderService::update_charged_bytes() {
 
 void ReaderService::handle_request(const Requester& requester, const ClientRequest& request,
                                    Bytes trailer) {
-  if (request.type == RequestType::kWatch) {
-    return legacy_watches_.add_watch(requester, request.argument);
-  }
   if (!check_leadership()) {
     return responder_.send_response(
         requester, raft_.get_leader() != nullptr ? Verdict::kRetry : Verdict::kNotLeader);
@@ -78,20 +72,32 @@ void ReaderService::handle_request(const Requester& requester, const ClientReque
   leadership_->needs_check = true;
   if (request.type == RequestType::kAwaitReaders) {
     handle_reader_query(requester, trailer);
-  } else if (request.type == RequestType::kReportFiles) {
-    legacy_registry_.handle_report(requester, trailer);
-  } else if (request.type == RequestType::kListRegisteredStreams) {
-    legacy_registry_.send_stream_list(
-        requester, request.argument == kListOmitsSessions ? nullptr : &leadership_->table);
   } else if (get_volume_state().feature_level < kReaderSessionFeatureLevel) {
     // This leader may be deposed, and the client may have the level from its successor.
     responder_.send_response(requester, Verdict::kRetry);
   } else if (request.type == RequestType::kPollSession) {
     handle_poll(requester, trailer);
-  } else {
+  } else if (request.type == RequestType::kListHolds) {
     handle_hold_query(requester, trailer);
+  } else {
+    answer_obsolete_request(requester, request);
   }
   update_charged_bytes();
+}
+
+// A client of release 0.4.0 sends these requests until any response shows it the group's level. Its
+// writer then discards the list. Release 0.3.0 would take kInvalid for an answer of an older
+// daemon, and continue without protecting its readers.
+void ReaderService::answer_obsolete_request(const Requester& requester,
+                                            const ClientRequest& request) const {
+  constexpr std::array<std::uint64_t, 3> kEmptyStreamList{};
+  constexpr std::uint64_t kListOmitsSessions = 1;  // Release 0.3.0 sends 0.
+  if (request.type == RequestType::kListRegisteredStreams &&
+      request.argument == kListOmitsSessions) {
+    responder_.send_response(requester, Verdict::kOk, get_record_bytes(kEmptyStreamList));
+  } else {
+    responder_.send_response(requester, Verdict::kBusy, to_bytes(kOldClientNotice));
+  }
 }
 
 void ReaderService::handle_poll(const Requester& requester, Bytes trailer) {
@@ -166,12 +172,16 @@ void ReaderService::handle_hold_query(const Requester& requester, Bytes trailer)
 }
 
 std::uint16_t ReaderService::handle_applied_batch(const BatchView& batch) {
-  std::uint16_t flags = legacy_registry_.get_write_flags(batch);
-  if (!check_leadership() || leadership_->table.is_empty()) {
-    return flags;
+  if (!check_leadership()) {
+    return 0;
+  }
+  std::uint16_t flags = 0;
+  if (context_.raft.get_running_time() < leadership_->digest_expiry_time) {
+    flags = ClientResponse::kHasRegistrations | ClientResponse::kHasRegisteredStream |
+            ClientResponse::kHasMissingReaders;
   }
   SessionTable& table = leadership_->table;
-  flags |= ClientResponse::kHasSessions;
+  flags |= table.is_empty() ? 0 : ClientResponse::kHasSessions;
   if (!table.has_registrations()) {
     return flags;
   }
@@ -187,16 +197,9 @@ std::uint16_t ReaderService::handle_applied_batch(const BatchView& batch) {
   return flags;
 }
 
-void ReaderService::record_legacy_reader() {
-  if (check_leadership()) {
-    leadership_->legacy_reader_expiry_time = context_.raft.get_running_time() + kAttachmentDuration;
-  }
-}
-
 bool ReaderService::append_entries() {
-  const bool needs_digest = legacy_registry_.append_digest();
   if (!check_leadership() || leadership_->table.is_empty()) {
-    return needs_digest;
+    return false;
   }
   Leader& leader = *raft_.get_leader();
   const bool is_complete = leadership_->table.append_records([&](const SessionRecord& record) {
@@ -205,7 +208,7 @@ bool ReaderService::append_entries() {
                                                    get_record_bytes(record), {}))
                : std::nullopt;
   });
-  return !append_renewal() || !is_complete || needs_digest;
+  return !append_renewal() || !is_complete;
 }
 
 // Polls keep a volume with a ttl alive. Returns false if the log has no space for the entry.
@@ -217,16 +220,14 @@ bool ReaderService::append_renewal() {
     if (!raft_.get_leader()->can_append(0)) {
       return false;
     }
-    EntryHeader header{.kind = EntryKind::kReaderRenewal};
-    add_legacy_digest(header);
-    leadership_->renewal_index = raft_.get_leader()->append_entry(header, {}, {});
+    leadership_->renewal_index =
+        raft_.get_leader()->append_entry({.kind = EntryKind::kReaderRenewal}, {}, {});
   }
   leadership_->needs_renewal = false;
   return true;
 }
 
-bool ReaderService::send_responses() {
-  legacy_registry_.send_responses();
+void ReaderService::send_responses() {
   if (check_leadership() && leadership_->needs_check) {
     const Duration now = context_.raft.get_running_time();
     leadership_->table.record_applied_index(get_volume_state().applied_index, now);
@@ -234,14 +235,13 @@ bool ReaderService::send_responses() {
     leadership_->needs_check = answer_polls(now) || leadership_->table.has_ending_sessions();
     update_charged_bytes();
   }
-  return legacy_watches_.send_notices();
 }
 
 void ReaderService::answer_queries(Duration now) {
   SessionTable& table = leadership_->table;
   std::erase_if(leadership_->reader_queries, [&](const auto& pending) {
     const bool is_current =
-        table.check_readers(pending.query) && legacy_registry_.are_readers_current(pending.query);
+        table.check_readers(pending.query) && now >= leadership_->digest_expiry_time;
     if (is_current || now >= pending.deadline) {
       responder_.send_response(pending.requester, Verdict::kOk, {}, {},
                                is_current ? 0 : ClientResponse::kIsUnchanged);
@@ -293,10 +293,6 @@ void ReaderService::send_holds(const Requester& requester, const HoldQuery& quer
                                bool is_confirmed) const {
   auto [header, holds] = leadership_->table.list_holds(query, get_volume_state().last_write_index);
   header.flags |= is_confirmed ? HoldListHeader::kIsConfirmed : 0;
-  if (context_.raft.get_running_time() < leadership_->legacy_reader_expiry_time ||
-      legacy_registry_.has_readers()) {
-    header.flags |= HoldListHeader::kHasLegacyReaders;
-  }
   BodyBuffer trailer;
   append_bytes(trailer, get_record_bytes(header));
   append_bytes(trailer, std::as_bytes(std::span(holds)));
@@ -304,8 +300,6 @@ void ReaderService::send_holds(const Requester& requester, const HoldQuery& quer
 }
 
 void ReaderService::handle_heartbeat() {
-  legacy_watches_.expire_watches();
-  legacy_registry_.expire_readers();
   if (!check_leadership()) {
     return;
   }

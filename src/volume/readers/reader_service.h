@@ -8,9 +8,8 @@
 
 #include <memory>
 
-#include "volume/readers/legacy/reader_registry.h"
-#include "volume/readers/legacy/watch_list.h"
 #include "volume/readers/session_table.h"
+#include "volume/responder.h"
 
 namespace ramvol {
 
@@ -23,14 +22,10 @@ class ReaderService {
   // Returns ClientResponse::reader_flags for an entry that has just been applied. The readers of
   // the files that `batch` changes get a notice.
   std::uint16_t handle_applied_batch(const BatchView& batch);
-  // For a kReaderRenewal that a reader without a session has asked for.
-  void record_legacy_reader();
-  // For a kReaderRenewal that is about to be appended.
-  void add_legacy_digest(EntryHeader& header) { legacy_registry_.add_digest(header); }
 
-  // These two return whether they must be called again in the next poll.
+  // Returns whether it must be called again in the next poll.
   bool append_entries();
-  bool send_responses();
+  void send_responses();
   void handle_heartbeat();
   void abort_requests(Verdict verdict);
 
@@ -54,7 +49,7 @@ class ReaderService {
   struct Leadership {
     std::uint64_t leadership_id = 0;
     SessionTable table;
-    Duration legacy_reader_expiry_time{};
+    Duration digest_expiry_time{};  // Until then a reader in the ReaderDigest may have a lease.
     Duration start_time{};
     std::uint64_t table_id = 0;  // Is chosen at the first request.
     std::uint64_t hold_round = 0;
@@ -68,7 +63,7 @@ class ReaderService {
 
   // Creates or destroys leadership_, and returns whether it exists.
   bool check_leadership();
-  void end_leadership(Verdict verdict);
+  void answer_obsolete_request(const Requester& requester, const ClientRequest& request) const;
   void handle_poll(const Requester& requester, Bytes trailer);
   void add_pending_poll(std::uint64_t reader_id, const PendingPoll& pending);
   void handle_reader_query(const Requester& requester, Bytes trailer);
@@ -87,8 +82,6 @@ class ReaderService {
   VolumeContext& context_;
   RaftNode& raft_;
   const Responder& responder_;
-  ReaderRegistry legacy_registry_{context_, raft_, responder_};
-  WatchList legacy_watches_{context_, raft_, responder_};
   std::unique_ptr<Leadership> leadership_;  // Once this replica leads and has applied its no-op.
   std::size_t charged_bytes_ = 0;
 };

@@ -331,21 +331,6 @@ SessionTable::HoldList SessionTable::list_holds(const HoldQuery& query,
   return list;
 }
 
-void SessionTable::visit_files(
-    absl::FunctionRef<void(const InodeHold&, Duration poll_time)> visitor) const {
-  for (const auto& [reader_id, session] : sessions_) {
-    if (session.phase == Phase::kEnded) {
-      continue;
-    }
-    const HoldKind kind = session.sender.has_read_only_token ? HoldKind::kToken : HoldKind::kPinned;
-    for (const auto* ids : {&session.open_ids, &session.orphan_ids}) {
-      for (const std::uint64_t inode_id : *ids) {
-        visitor({inode_id, kind}, session.poll_time);
-      }
-    }
-  }
-}
-
 bool SessionTable::has_missing_readers() const {
   return std::ranges::any_of(sessions_, [](const auto& entry) {
     return entry.second.is_blocking() && !entry.second.has_reported;

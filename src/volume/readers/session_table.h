@@ -68,8 +68,6 @@ class SessionTable {
   bool check_holds(const ReaderPosition& position, Duration now);
   // A session that has passed `last_write_index` has passed every index.
   [[nodiscard]] HoldList list_holds(const HoldQuery& query, LogIndex last_write_index) const;
-  // Visits each open file and each held orphan of the sessions that have not ended.
-  void visit_files(absl::FunctionRef<void(const InodeHold&, Duration poll_time)> visitor) const;
 
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
   [[nodiscard]] bool has_ending_sessions() const { return !ending_ids_.empty(); }

@@ -193,9 +193,7 @@ class CacheWorkload::Job : public std::enable_shared_from_this<Job> {
 
   void publish_clone() {
     const bool may_expire = keys_.front() != kCacheKeys.front() && random_.draw_boolean(0.3);
-    if (caches_.cluster_.get_options().feature_level >= kRootLeaseFeatureLevel) {
-      publication_failure_ = caches_.model_.check_publication(watched_keys_, clone_completion_);
-    }
+    publication_failure_ = caches_.model_.check_publication(watched_keys_, clone_completion_);
     caches_.model_.record_success(keys_.front(), route_, drops_layers_, may_expire);
     client_.get_root_client().publish_cache(keys_.front(), route_.volume_id,
                                             may_expire ? Duration(3s) : kLongKeyTtl,

@@ -134,7 +134,8 @@ RunOptions draw_run_options(std::uint64_t seed) {
     compress_time(options, random);
   }
   if (random.draw_boolean(0.4)) {
-    cluster.feature_level = kGroupFeatureLevel - seed / 32 % 2;
+    // Without a root, a group can also start with the state of level 2.
+    cluster.feature_level = kMinFeatureLevel - (cluster.has_root ? 0 : seed / 32 % 2);
     options.finalization_period = random.draw_choice({0, 1, 1}) * options.fault_period;
   }
   return options;

@@ -54,8 +54,9 @@ VolumeWorkload& Workload::add_volume(VolumeId volume_id) {
       actors_.back()->start_actor();
     }
   };
-  const bool uses_file_system =
-      parameters.kind == VolumeKind::kFiles && !options_.is_heavy && random_.draw_boolean(0.3);
+  const bool uses_file_system = parameters.kind == VolumeKind::kFiles && !options_.is_heavy &&
+                                random_.draw_boolean(0.3) &&
+                                options_.cluster.feature_level >= kReaderSessionFeatureLevel;
   add_actors(uses_file_system ? create_file_writer : create_block_writer,
              random_.draw_integer(1, 3));
   add_actors(uses_file_system ? create_file_reader : create_block_reader,

@@ -227,7 +227,8 @@ TEST_P(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
   EXPECT_OK(writer.write_bytes(0, "next"));
 }
 
-INSTANTIATE_TEST_SUITE_P(LoggedRenewals, MinimalBudget, testing::Values(kCloneFeatureLevel));
+INSTANTIATE_TEST_SUITE_P(LoggedRenewals, MinimalBudget,
+                         testing::Values(kRenewalRoundFeatureLevel - 1));
 // This is a known issue: only a group with logged renewals gets a larger budget for a late commit.
 INSTANTIATE_TEST_SUITE_P(DISABLED_RenewalRounds, MinimalBudget, testing::Values(kMaxFeatureLevel));
 

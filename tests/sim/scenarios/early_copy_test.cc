@@ -100,18 +100,5 @@ TEST_F(EarlyCopy, DoesNotStartForASilentNode) {
   EXPECT_TRUE(list_members(false).empty());
 }
 
-class EarlyCopyBeforeTheFinalization : public EarlyCopy {
- protected:
-  EarlyCopyBeforeTheFinalization()
-      : EarlyCopy({.node_count = 9, .feature_level = kEarlyCopyFeatureLevel - 1}) {}
-};
-
-// A leader of 0.3.0 would take the retained voter for a target.
-TEST_F(EarlyCopyBeforeTheFinalization, DoesNotStart) {
-  victim->kill_anchor();
-  cluster.advance_time(18s);
-  EXPECT_TRUE(list_members(false).empty());
-}
-
 }  // namespace
 }  // namespace ramvol::sim

@@ -89,8 +89,25 @@ TEST(FeatureLevel, ReplicaThatMissesTheEntryGetsTheLevelFromACopy) {
   EXPECT_EQ(get_segment_level(scenario.node_c), kMaxFeatureLevel);
 }
 
+TEST(FeatureLevel, UnavailableGroupKeepsItsDataAndSwitchesOnceItHasAMajority) {
+  GroupScenario scenario({.feature_level = kPreviousLevel});
+  ASSERT_OK(scenario.writer.write_bytes(0, "old"));
+  scenario.node_a.stop_daemon();
+  scenario.node_b.stop_daemon();
+  scenario.cluster.raise_feature_level();
+  scenario.cluster.advance_time(20s);
+  ASSERT_EQ(get_group_level(scenario.node_c, scenario.volume_id), 0);
+
+  scenario.node_b.start_daemon();
+
+  const Attachment writer = scenario.cluster.attach_writer(scenario.volume_id, 20s).value();
+  ASSERT_OK(writer.write_bytes(3, "new"));
+  EXPECT_EQ(writer.read_bytes(0, 6), "oldnew");
+  EXPECT_EQ(get_group_level(scenario.node_b, scenario.volume_id), kMaxFeatureLevel);
+}
+
 TEST(FeatureLevel, FinalizationSwitchesEveryGroupUnderLoad) {
-  RootScenario scenario({.node_count = 5, .feature_level = kPreviousLevel});
+  RootScenario scenario({.node_count = 5, .feature_level = kMinFeatureLevel});
   scenario.start_load(3);
   std::vector<VolumeId> volume_ids = scenario.cluster.list_groups();
   const auto count_switched_groups = [&] {

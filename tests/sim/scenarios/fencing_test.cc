@@ -12,7 +12,7 @@ class Fencing : public testing::TestWithParam<std::uint32_t>, protected GroupSce
 };
 
 INSTANTIATE_TEST_SUITE_P(FeatureLevels, Fencing,
-                         testing::Values(kCloneFeatureLevel, kRenewalRoundFeatureLevel));
+                         testing::Values(kRenewalRoundFeatureLevel - 1, kRenewalRoundFeatureLevel));
 
 TEST_P(Fencing, KeepsALiveWriterAttachedThroughALongPauseOfTheLeader) {
   node_a.pause_host();

@@ -6,7 +6,7 @@ namespace {
 
 class GeneratedName : public testing::Test, protected TenantScenario {
  protected:
-  GeneratedName() : TenantScenario({.node_count = 3, .feature_level = kTenantFeatureLevel}) {}
+  GeneratedName() : TenantScenario({.node_count = 3, .feature_level = kMinFeatureLevel}) {}
 
   // RootClient would refuse the request before it sends it.
   static Result<void> create_output_without_validation(const Caller& caller,

@@ -132,10 +132,14 @@ TEST_P(HostileTenant, NeitherSeesNorChangesWhatItMayNotUse) {
 
   std::size_t route_count = 0;
   for (int count = 0; count < 3000; ++count) {
-    control::Request probe;
-    probe.mutable_probe();
+    control::Request request;
+    request.mutable_probe();
+    if (count > 0) {
+      request = draw_request();
+      request.set_accepts_gateway(true);
+    }
     const auto send_request = [&](const Callback<control::Response>& callback) {
-      channel->send_request(leader_path, count == 0 ? probe : draw_request(), 10s,
+      channel->send_request(leader_path, request, 10s,
                             [callback](const RpcResult& result) { callback(result.value()); });
     };
     const control::Response response =

@@ -115,24 +115,20 @@ class JobStarts : public RootScenario {
 };
 
 // Returns the jobs per second that a leader with a thirtieth of a core serves.
-double measure_throughput(std::uint32_t feature_level, std::size_t jobs_per_second) {
-  JobStarts scenario(feature_level);
+double measure_throughput(std::size_t jobs_per_second) {
+  JobStarts scenario(kMinFeatureLevel);
   scenario.set_voter_cpu_costs(30);
   const double throughput = scenario.offer_jobs(jobs_per_second, 5s);
-  fmt::print("feature_level={} offered_per_s={} served_per_s={:.0f}\n", feature_level,
-             jobs_per_second, throughput);
-  if (feature_level >= kGatewayFeatureLevel) {
-    EXPECT_TRUE(scenario.wait_for_jobs());
-  }
+  fmt::print("offered_per_s={} served_per_s={:.0f}\n", jobs_per_second, throughput);
+  EXPECT_TRUE(scenario.wait_for_jobs());
   return throughput;
 }
 
 TEST(RootOverload, KeepsItsThroughputWithGateways) {
-  const double capacity = measure_throughput(kGatewayFeatureLevel, 300);
+  const double capacity = measure_throughput(300);
   ASSERT_LT(capacity, 280) << "the load does not saturate the leader";
 
-  EXPECT_GT(measure_throughput(kGatewayFeatureLevel, 600), 0.9 * capacity);
-  EXPECT_LT(measure_throughput(kGatewayFeatureLevel - 1, 150), capacity / 3);
+  EXPECT_GT(measure_throughput(600), 0.9 * capacity);
 }
 
 // The burst keeps the leader saturated for longer than a call's timeout.

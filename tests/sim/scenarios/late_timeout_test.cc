@@ -2,7 +2,7 @@
 #include "client/call_clock.h"
 #include "sim/scenarios/group_scenario.h"
 #include "wire/flow_messages.h"
-#include "wire/legacy_registration.h"
+#include "wire/reader_session.h"
 #include "wire/volume_state.h"
 
 namespace ramvol::sim {

@@ -393,12 +393,12 @@ TEST(RootLeaseOfALargeCluster, IsEndedByARecoveryThatFindsItsGrantors) {
   EXPECT_ERROR(scenario.find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
-TEST(RootLeaseOfAnUpgradedCluster, StartsWithTheFinalization) {
-  LeaseScenario scenario({.node_count = 11, .feature_level = 2});
+TEST(RootLeaseOfAnUpgradedCluster, OutlastsTheFinalization) {
+  LeaseScenario scenario({.node_count = 11, .feature_level = kMinFeatureLevel});
   ASSERT_TRUE(scenario.cluster.poll_until(
       [&] {
         const auto finalization = scenario.call_root(&RootClient::finalize_upgrade);
-        return finalization && finalization->feature_level() >= kRootLeaseFeatureLevel;
+        return finalization && finalization->feature_level() == kMaxFeatureLevel;
       },
       30s));
   scenario.cluster.advance_time(2s);

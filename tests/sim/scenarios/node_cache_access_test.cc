@@ -225,32 +225,5 @@ TEST_F(NodeCacheAccess, TakesNoRequestBetweenNodesFromAToken) {
   network.set_frame_filter(nullptr);
 }
 
-TEST(NodeCacheLevel, IsUnusedUntilTheUpgradeIsFinalized) {
-  CloneScenario scenario({.node_count = 5, .feature_level = kCloneFeatureLevel});
-  const auto plan = std::make_shared<ReadPlan>(ReadPlan{
-      scenario.create_volume("hot").value(), {{{0, 0, kPageSize}}}, make_distinct_contents(1)});
-  ASSERT_OK(write_and_seal(scenario.cluster.get_operator_client(), plan->route, plan->reads[0],
-                           plan->get_contents));
-  const SimulatedNode& node = *std::ranges::find_if(
-      scenario.cluster.get_nodes(),
-      [&](const SimulatedNode& other) { return !other.get_status(plan->route.volume_id); });
-  const auto count_cached_bytes_after_job = [&] {
-    const ReadJob job(scenario.cluster.add_client({.colocated_node = &node}), plan);
-    EXPECT_TRUE(scenario.cluster.wait_until([&] { return job.is_finished(); }) && !job.error);
-    return NodeCacheScenario::get_counters(node).cached_bytes;
-  };
-  EXPECT_EQ(count_cached_bytes_after_job(), 0);
-
-  ASSERT_TRUE(scenario.cluster.poll_until(
-      [&] {
-        return scenario.call_root(&RootClient::finalize_upgrade).value().feature_level() ==
-               kMaxFeatureLevel;
-      },
-      5s));
-  scenario.cluster.advance_time(2s);
-
-  EXPECT_EQ(count_cached_bytes_after_job(), kPageSize);
-}
-
 }  // namespace
 }  // namespace ramvol::sim

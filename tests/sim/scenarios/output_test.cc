@@ -69,13 +69,6 @@ TEST_F(PrivateVolume, HasNoReaderBeforeItsSeal) {
   EXPECT_EQ(cluster.attach_reader(volume_id).value().read_bytes(0, 4).value(), "data");
 }
 
-TEST(PrivateVolumeBeforeFinalization, IsRefusedAsAnOutputAndSharedAsAClone) {
-  OutputScenario scenario({.node_count = 3, .feature_level = 2});
-
-  EXPECT_ERROR(scenario.create_output(), ErrorCode::kInvalidArgument);
-  EXPECT_OK(scenario.cluster.attach_reader(scenario.clone_cache({"key"}).route.volume_id));
-}
-
 TEST_F(Outputs, NeedASeal) {
   const VolumeId output_id = create_output().value();
 
@@ -350,7 +343,7 @@ TEST_F(ConditionalPublication, IsNotSentAfterItsCancellation) {
 // Two replicas of an unsealed volume reach each other and their writer, but no other node.
 class UnfencedName : public testing::Test, protected OutputScenario {
  protected:
-  UnfencedName() : OutputScenario({.node_count = 7, .feature_level = kPrivateVolumeFeatureLevel}) {
+  UnfencedName() : OutputScenario({.node_count = 7, .feature_level = kMinFeatureLevel}) {
     volume_id = create_files_volume({"artifact", {kMiB}}).value().volume_id;
     isolated_nodes = get_voters(volume_id);
     std::erase(isolated_nodes, &cluster.get_leader(get_root_id()));

@@ -314,7 +314,7 @@ TEST_P(RandomRootRequests, ReachNoFailingCheckAndKeepNoVolumeUnderAGeneratedName
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRootRequests,
                          testing::Combine(testing::Range<std::uint64_t>(1, 4),
-                                          testing::Values(kTenantFeatureLevel, kMaxFeatureLevel)));
+                                          testing::Values(kMinFeatureLevel, kMaxFeatureLevel)));
 
 }  // namespace
 }  // namespace ramvol::sim

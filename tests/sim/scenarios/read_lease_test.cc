@@ -190,20 +190,6 @@ TEST_F(BlockLeases, AreRevokedFromARepeatedlySlowHolderForAWhile) {
   EXPECT_EQ(read_locally(0), 'b');
 }
 
-TEST(LeasedAttach, WaitsBrieflyForTheFeatureLevelOfItsGroup) {
-  GroupScenario scenario({.node_count = 3, .feature_level = kReadLeaseFeatureLevel - 1},
-                         {.kind = VolumeKind::kBlock});
-  SimulatedClient& client = scenario.cluster.add_client({.leases_reads = true});
-  EXPECT_ERROR(client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result(),
-               ErrorCode::kInvalidArgument);
-
-  const auto attach = client.start_attach(scenario.volume_id, /*is_writer=*/false);
-  scenario.cluster.advance_time(1s);
-  scenario.cluster.raise_feature_level();
-
-  EXPECT_OK(attach.wait_for_result());
-}
-
 class FileLeases : public testing::Test, protected GroupScenario {
  protected:
   FileLeases() {

@@ -6,7 +6,7 @@
 namespace ramvol::sim {
 namespace {
 
-// The parameter is the feature level: a session has the lease, or else a registration.
+// The parameter is the feature level.
 class ReaderLease : public testing::TestWithParam<std::uint32_t>, protected GroupScenario {
  protected:
   static constexpr std::uint64_t kStreamId = 7;
@@ -56,8 +56,7 @@ class ReaderLease : public testing::TestWithParam<std::uint32_t>, protected Grou
   RegisteredReader registered_reader{reader, kStreamId};
 };
 
-const auto kFeatureLevels =
-    testing::Values(kReaderSessionFeatureLevel - 1, kReaderSessionFeatureLevel);
+const auto kFeatureLevels = testing::Values(kMinFeatureLevel, kMaxFeatureLevel);
 INSTANTIATE_TEST_SUITE_P(Levels, ReaderLease, kFeatureLevels);
 
 TEST_P(ReaderLease, IsNotShortenedByAJumpOfTheLeadersClock) { restart_after_clock_jumps(node_a); }

@@ -251,7 +251,7 @@ TEST_F(ReaderSessions, RegisterMoreInodesThanOnePollAndOneListHave) {
       writer.get_volume_io()->get_reader_session_io()->list_holds({1, 0, /*is_urgent=*/1},
                                                                   callback);
     });
-    return holds.wait_for_result().value().ranges.size();
+    return holds.wait_for_result().value().inodes.size();
   };
   reader.get_client().post_task([&] {
     for (InodeId index = 0; index < kCount; ++index) {
@@ -365,7 +365,7 @@ INSTANTIATE_TEST_SUITE_P(Changes, SessionsOfANewLeader,
 
 class ReadersBeforeFinalization : public ReaderSessions {
  protected:
-  ReadersBeforeFinalization() : ReaderSessions(kReaderSessionFeatureLevel - 1) {}
+  ReadersBeforeFinalization() : ReaderSessions(kMinFeatureLevel) {}
 };
 
 TEST_F(ReadersBeforeFinalization, SeeEachChangeAndKeepTheirOpenFilesThroughTheSwitch) {
@@ -377,7 +377,6 @@ TEST_F(ReadersBeforeFinalization, SeeEachChangeAndKeepTheirOpenFilesThroughTheSw
   for (std::uint64_t size = 1; size < 40; ++size) {
     if (size == 15) {
       EXPECT_EQ(get_replacement_error(), ENOSPC);
-      EXPECT_EQ(reader.kernel->get_session().find_session_id(), std::nullopt);
       cluster.raise_feature_level();
     }
     cluster.advance_time(size * 7ms);

@@ -12,8 +12,7 @@ using Nodes = std::vector<SimulatedNode*>;
 // replicas of the previous root group.
 class RecoveredRoot : public testing::TestWithParam<bool>, protected CloneScenario {
  protected:
-  explicit RecoveredRoot(std::uint32_t feature_level = kMaxFeatureLevel)
-      : CloneScenario({.node_count = 14, .feature_level = feature_level}) {}
+  RecoveredRoot() : CloneScenario({.node_count = 14}) {}
 
   // Repeats `create` until its volume has no replica on a root voter or on `excluded_nodes`.
   VolumeId place_volume(const std::function<VolumeId()>& create, const Nodes& excluded_nodes = {}) {
@@ -592,49 +591,6 @@ TEST_P(RecoveredRoot, ReportsNoSuccessForACreationWhoseVolumeIsLost) {
   EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kUnknownOutcome);
   EXPECT_EQ(get_volume("new").state(), control::VOLUME_LOST);
 }
-
-// Only here a call can span a recovery, which at the next level outwaits the old root's lease.
-class UnfinalizedRecovery : public RecoveredRoot {
- protected:
-  UnfinalizedRecovery() : RecoveredRoot(kRootLeaseFeatureLevel - 1) {}
-};
-
-TEST_P(UnfinalizedRecovery, FailsACreationWhoseVolumeIsLost) {
-  filter_control_messages(
-      [this](const Host& /*source*/, const Host& destination, const control::Envelope& envelope) {
-        return envelope.command().has_create_replica() && &destination != &cluster.get_node(13)
-                   ? FrameAction::kDrop
-                   : FrameAction::kDeliver;
-      });
-  SimulatedClient& client = cluster.add_client();
-  const auto creation = client.call_root(
-      &RootClient::create_volume,
-      CreateVolumeOptions{.name = "new", .parameters = {kMiB}, .near_node = "node-13"});
-  lose_root(100ms);
-  network.set_frame_filter({});
-  recover_root();
-
-  EXPECT_ERROR(creation.wait_for_result(), ErrorCode::kLost);
-}
-
-TEST_P(UnfinalizedRecovery, NeedsAMajorityOfTheNodes) {
-  lose_root();
-  for (std::size_t index = 8; index < 14; ++index) {
-    network.isolate_host(cluster.get_node(index));
-  }
-
-  EXPECT_ERROR(call_root(&RootClient::recover_root), ErrorCode::kNoQuorum);
-}
-
-TEST_P(UnfinalizedRecovery, RestoresNoKey) {
-  publish_placed_version();
-  lose_root();
-  recover_root();
-
-  EXPECT_EQ(clone_cache({"key"}).restored_key, std::nullopt);
-}
-
-INSTANTIATE_TEST_SUITE_P(WithoutPreviousReplicas, UnfinalizedRecovery, testing::Values(false));
 
 class Deletion : public RecoveredRoot {};
 

@@ -298,7 +298,7 @@ TEST_F(TtlAfterRenewalRounds, CountsFromTheExpiry) {
 
 class SwitchToRenewalRounds : public testing::Test, protected RenewalScenario {
  protected:
-  SwitchToRenewalRounds() : RenewalScenario({.feature_level = kCloneFeatureLevel}) {
+  SwitchToRenewalRounds() : RenewalScenario({.feature_level = kRenewalRoundFeatureLevel - 1}) {
     const LogIndex last_index = get_last_index(node_a);
     cluster.advance_time(kLongAttachmentTime);
     EXPECT_GT(get_last_index(node_a), last_index + 20);  // Each renewal is an entry.

@@ -226,6 +226,7 @@ TEST_F(Tenants, CannotFloodTheAuditLogOrForgeALine) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("audit", sink));
   const Path leader_path{cluster.get_leader(get_root_id()).get_address()};
   control::Request request;
+  request.set_accepts_gateway(true);
   request.set_find_tenant_name("x\"\naudit: result=ok" + std::string(1000, 'y'));
   std::optional<RpcChannel> channel;
 
@@ -247,22 +248,6 @@ TEST_F(Tenants, CannotFloodTheAuditLogOrForgeALine) {
   EXPECT_LT(lines.front().size(), 600);
   EXPECT_THAT(lines[lines.size() - 2], HasSubstr(R"(tenant="blue")"));
   EXPECT_THAT(lines.back(), HasSubstr("suppressed_count=490"));
-}
-
-TEST(TenantsOfAnUpgradedCluster, NeedItsFinalizationAndInheritNoVolume) {
-  TenantScenario scenario({.node_count = 3, .feature_level = 2});
-  ASSERT_OK(scenario.create_volume("old"));
-  EXPECT_ERROR(scenario.call_root(&RootClient::create_tenant, "red", kUnlimited),
-               ErrorCode::kInvalidArgument);
-  ASSERT_TRUE(scenario.cluster.poll_until(
-      [&] {
-        const auto finalization = scenario.call_root(&RootClient::finalize_upgrade);
-        return finalization && finalization->feature_level() == kMaxFeatureLevel;
-      },
-      30s));
-
-  EXPECT_THAT(scenario.create_tenant("red").list_volume_names(), IsEmpty());
-  EXPECT_EQ(scenario.get_tenant("default").reserved_bytes(), kMiB);
 }
 
 // The parameter is the number of the five root voters that are lost.

@@ -326,15 +326,5 @@ TEST_P(TokenRecovery, KeepsRevocationsAndCanRevokeEarlierTokens) {
 
 INSTANTIATE_TEST_SUITE_P(LostVoters, TokenRecovery, testing::Values(3, 5));
 
-TEST(TokensBelowTheirFeatureLevel, AreRefusedUntilTheUpgradeIsFinalized) {
-  RootScenario scenario({.node_count = 3, .feature_level = kTenantFeatureLevel - 1});
-
-  const auto token = scenario.call_root(&RootClient::create_token, CreateTokenOptions{});
-  const auto rotation = scenario.call_root(&RootClient::rotate_secret, Key{std::byte{1}}, false);
-
-  EXPECT_THAT(token.error().message, HasSubstr("cluster upgrade --finalize"));
-  EXPECT_THAT(rotation.error().message, HasSubstr("cluster upgrade --finalize"));
-}
-
 }  // namespace
 }  // namespace ramvol::sim

@@ -1,6 +1,7 @@
 // The files and the token from which a client gets its credential.
 #include "api/client_config.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <cstdlib>
@@ -15,17 +16,14 @@ using ::testing::AllOf;
 using ::testing::HasSubstr;
 namespace fs = std::filesystem;
 
-VolumeRoute make_route() {
-  VolumeRoute route{.volume_id = VolumeId{42},
-                    .name = "build-7",
-                    .parameters = {.size_bytes = 1 * kGiB, .kind = VolumeKind::kBlock},
-                    .configuration = {.version = 3},
-                    .leader_hint = ReplicaId{2}};
-  for (std::uint16_t index = 1; index <= 3; ++index) {
-    route.configuration.add_member({{index, 9}, {.port = index}, Member::kVoter, ReplicaId{index}});
-  }
-  return route;
-}
+// A read-only token that release 0.3.0 has created in a cluster with kLegacySecret.
+constexpr const char* kLegacyToken =
+    "ramvol1_DIzuLtd7VhRvWiy848eluMpsspX9IoTz7VZ4cH0GrCciL70_e2UY2_h5AQAAABAAAAAAAAAArNN91sMrAQ"
+    "AAAAAAAAABAAAAAAAAAAEAAAAEAAEAxp-bJVslKOjLmoEJntQEAwAAAAAAAAAAAAD__38_9QEhnQUAAQAAAJsnadEP"
+    "eaBBO0nN_H4xQoMAAAAAAAAAAAAA__9_P_UBm48FAAIAAACIbebxNCW-B6jB7en9pf21AAAAAAAAAAAAAP__fz_1AW"
+    "OBBQADAAAAGuZBeoYK_q-NAMkM3JFZ6QAAAAAAAAAAAAAAAAAAAAAAAAAA_____2J1aWxkLTc";
+constexpr const char* kLegacySecret =
+    "2ccae00b26cb947dc8f213fb1d77be9f4b35db4cd0bb65413ef00dc58c475579";
 
 class ClientConfigTest : public ::testing::Test {
  protected:
@@ -56,7 +54,7 @@ TEST_F(ClientConfigTest, LoadsWhatWasWritten) {
 }
 
 TEST_F(ClientConfigTest, WritesTokenWithOwnerOnlyMode) {
-  const std::string token = encode_legacy_token(generate_key(), make_route(), false);
+  const std::string token = kLegacyToken;
   ASSERT_TRUE(write_client_config(path_, {.token = token}));
   EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_EQ(load_client_config(path_).value().token, token);
@@ -109,21 +107,22 @@ TEST_F(ClientConfigTest, SecretFileIsPrivateAndNeverReplaced) {
 }
 
 TEST(TokenTest, CarriesRouteAndDerivedKey) {
-  const Key secret = generate_key();
-  const VolumeRoute route = make_route();
-  const Token token = decode_token(encode_legacy_token(secret, route, true) + "\r\n").value();
+  const auto secret = load_record<Key>(to_bytes(absl::HexStringToBytes(kLegacySecret)));
+  constexpr VolumeId kVolumeId{415584711370107};
+  const Token token = decode_token(std::string(kLegacyToken) + "\r\n").value();
   EXPECT_EQ(token.credential.key,
-            derive_credential(secret, Principal::make_volume_holder(route.volume_id, true)).key);
-  EXPECT_EQ(token.credential.principal.claims.volume_id, route.volume_id);
+            derive_credential(secret, Principal::make_volume_holder(kVolumeId, true)).key);
+  EXPECT_EQ(token.credential.principal.claims.volume_id, kVolumeId);
   EXPECT_TRUE(token.credential.principal.claims.is_read_only);
-  EXPECT_EQ(token.route.name, route.name);
-  EXPECT_EQ(token.route.configuration, route.configuration);
-  EXPECT_EQ(token.route.parameters.size_bytes, route.parameters.size_bytes);
-  EXPECT_EQ(token.route.leader_hint, route.leader_hint);
+  EXPECT_EQ(token.route.name, "build-7");
+  ASSERT_EQ(token.route.configuration.member_count, 3);
+  EXPECT_EQ(fmt::format("{}", token.route.configuration.members[0].address), "127.63.245.1:40225");
+  EXPECT_EQ(token.route.parameters.size_bytes, kMiB);
+  EXPECT_EQ(token.route.leader_hint, ReplicaId{1});
 }
 
 TEST(TokenTest, RefusesEveryTruncationAndChangedCharacter) {
-  const std::string text = encode_legacy_token(generate_key(), make_route(), false);
+  const std::string text = kLegacyToken;
   for (std::size_t index = 0; index + 1 < text.size(); ++index) {
     EXPECT_FALSE(decode_token(text.substr(0, index))) << "index=" << index;
     std::string changed = text;
