@@ -2,8 +2,8 @@
 //
 // Each such connection gets one of its own to that node, and the two close together. So both ends
 // see one ordered stream, as on a direct path. The node gets the initiator's ticket, and
-// authorizes it by that. A token of release 0.3.0 has none, and a daemon of that release ignores
-// it, so the caller must also authorize each frame itself.
+// authorizes it by that. A token of release 0.3.0 has none,
+// so the caller must also authorize each frame itself.
 #pragma once
 
 #include <functional>

@@ -66,10 +66,9 @@ std::shared_ptr<ChangeLog> JobCache::create_change_log() {
   return change_log_ = std::make_shared<ChangeLog>();
 }
 
-// A clone is private only after the finalization.
 void JobCache::report_full_version(ClientStack& stack, const VolumeRoute& clone) {
   if (!change_log_ || !change_log_->has_lacked_space() || !result_->restored_key ||
-      !clone.parameters.is_private() || clone.layers.empty()) {
+      clone.layers.empty()) {
     return;
   }
   const bool is_own_version = request_.may_write_key && result_->restored_key == result_->key;

@@ -5,7 +5,7 @@
 // part so that no other user can take it first. The kernel reuses the number while the process of
 // an earlier mount is still ending, so that one closes the request.
 //
-// A request is a connection without data, which is all that a mount of release 0.3.0 reads. So each
+// A request is a connection without data, which is all that a mount of release 0.4.0 reads. So each
 // UnmountAction has its own socket.
 #pragma once
 

@@ -230,7 +230,9 @@ Result<control::RootPlan> LocalState::grant_claim(const control::Request& reques
                       decode_record<ClusterId>(record_.view().cluster_id()), get_epoch());
   }
   const std::uint32_t feature_level = std::max(record_.view().feature_level(), kMinFeatureLevel);
-  if (plan.view().feature_level() < feature_level) {
+  // A recovery without a condition is from before release 0.4.0, and would not fence the old root.
+  if (plan.view().feature_level() < feature_level ||
+      (has_joined() && !request.has_claim_condition())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node={} needs a cluster with feature_level={}, which this `ramvol` or "
                       "another node does not support; use the same release for all of them",

@@ -43,7 +43,7 @@ class LeaderChannel {
     std::optional<std::uint64_t> random_id;  // Once an attempt has carried it.
     std::uint32_t attempt_count = 0;
     std::uint32_t unresolved_count = 0;  // Attempts that may have taken effect.
-    // The leader's next sequence before the first of those. 0 if that leader is of release 0.3.0.
+    // The leader's next sequence before the first of those. 0 if unknown.
     std::uint64_t first_sequence = 0;
     TimerId deadline_timer;
   };

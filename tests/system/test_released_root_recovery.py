@@ -4,8 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.programs import RAMVOLD
-from harness.releases import MAX_FEATURE_LEVEL, requires_releases, run_released_cluster
+from harness.programs import RAMVOLD, assert_error
+from harness.releases import (
+    MAX_FEATURE_LEVEL, requires_releases, run_released_cluster, use_released_program
+)
 
 pytestmark = requires_releases
 
@@ -35,12 +37,15 @@ def old_cluster(cluster_directory_factory, release):
 
 @pytest.mark.long_fault
 def test_recovery_by_an_earlier_release_keeps_the_feature_level(old_cluster):
+    """Release 0.3.0 cannot fence the old root, and is refused."""
     cluster = old_cluster.use_current_program()
     cluster.run("cluster", "upgrade", "--daemon", RAMVOLD)
     cluster.run("cluster", "upgrade", "--finalize")
     name = create_volume_outside_the_root_majority(cluster)
     replace_root_majority(old_cluster)
 
+    result = use_released_program(cluster, "0.3.0").run("cluster", "recover-root", check=False)
+    assert f"feature_level={MAX_FEATURE_LEVEL}" in assert_error(result, "invalid_argument")
     old_cluster.run("cluster", "recover-root")
 
     assert cluster.run_json("status")["feature_level"] == MAX_FEATURE_LEVEL

@@ -68,7 +68,7 @@ class ReaderSession {
   [[nodiscard]] LogIndex get_current_index() const { return current_index_; }
   // Returns nothing unless an answer has shown that the log has the present session.
   [[nodiscard]] std::optional<std::uint64_t> find_session_id() const {
-    return is_logged_ && table_id_ >= kMinSessionTableId ? std::optional(reader_id_) : std::nullopt;
+    return is_logged_ ? std::optional(reader_id_) : std::nullopt;
   }
   // Returns whether stop() has been answered, or has failed.
   [[nodiscard]] bool has_ended() const { return phase_ == Phase::kEnded && has_lease_ended_; }
