@@ -13,6 +13,7 @@ void add_local_cluster_commands(CommandLine& command_line);
 void add_mount_commands(CommandLine& command_line);
 void add_nbd_command(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_verify_command(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);
 void add_run_command(CommandLine& command_line);
 void add_tenant_commands(CommandLine& command_line);

@@ -20,6 +20,7 @@ int main(int argument_count, char** arguments) {
   ramvol::add_clone_commands(command_line);
   ramvol::add_tenant_commands(command_line);
   ramvol::add_access_commands(command_line);
+  ramvol::add_verify_command(command_line);
   ramvol::add_repair_commands(command_line);
   ramvol::add_block_commands(command_line);
   ramvol::add_mount_commands(command_line);

@@ -1,4 +1,4 @@
-// `ramvol volume verify` and `salvage`.
+// `ramvol volume salvage`.
 #include <algorithm>
 
 #include "api/temporary_volume.h"
@@ -8,6 +8,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/interruptible_wait.h"
+#include "cli/layer_lookup.h"
 #include "cli/output.h"
 #include "control/limits.h"
 #include "fs/format/format.h"
@@ -22,91 +23,6 @@ struct RepairOptions {
   std::string volume_name;
   std::string new_volume_name;
 };
-
-// Falls back to the address, because a verification also works without the root group.
-std::string get_node_name(const control::VolumeSummary& volume, const Member& member) {
-  const auto replica = std::ranges::find(volume.replicas(), get_value(member.replica_id),
-                                         &control::ReplicaSummary::replica_id);
-  return replica == volume.replicas().end() ? format_address(member.address) : replica->node();
-}
-
-// Succeeds only if every voter has answered, and all replicas that did hold the same intact pages.
-Result<void> check_digests(const std::string& volume_name, const VerifyResult& result) {
-  std::optional<std::uint64_t> first_digest;
-  std::size_t silent_voter_count = 0;
-  for (const ReplicaDigest& replica : result.replicas) {
-    if (!replica.has_answered) {
-      silent_voter_count += replica.member.is_voter() ? 1 : 0;
-      continue;
-    }
-    first_digest = first_digest.value_or(replica.digest);
-    if (replica.corrupt_page_count != 0 || replica.digest != *first_digest) {
-      return make_error(ErrorCode::kSystem,
-                        "volume={}: the replicas differ or have corrupt pages at log_index={}; "
-                        "drain the node that is affected",
-                        volume_name, result.log_index);
-    }
-  }
-  if (silent_voter_count != 0) {
-    return make_error(ErrorCode::kUnknownOutcome,
-                      "volume={}: {} did not answer and the others agree; verify again once the "
-                      "volume is healthy",
-                      volume_name, format_count(silent_voter_count, "replica"));
-  }
-  return {};
-}
-
-Json convert_digest_to_json(const control::VolumeSummary& volume, const ReplicaDigest& replica) {
-  return {{"node", get_node_name(volume, replica.member)},
-          {"answered", replica.has_answered},
-          {"digest", replica.has_answered ? Json(fmt::format("{:016x}", replica.digest)) : Json()},
-          {"page_count", replica.page_count},
-          {"repaired_page_count", replica.repaired_page_count},
-          {"corrupt_page_count", replica.corrupt_page_count}};
-}
-
-void print_digests(const control::VolumeSummary& volume, const VerifyResult& result) {
-  std::vector<TableRow> rows{{"NODE", "DIGEST", "PAGES", "REPAIRED", "CORRUPT"}};
-  for (const ReplicaDigest& replica : result.replicas) {
-    const std::string node_name = get_node_name(volume, replica.member);
-    rows.push_back(replica.has_answered
-                       ? TableRow{node_name, fmt::format("{:016x}", replica.digest),
-                                  std::to_string(replica.page_count),
-                                  std::to_string(replica.repaired_page_count),
-                                  std::to_string(replica.corrupt_page_count)}
-                       : TableRow{node_name, "no answer"});
-  }
-  print_table(rows);
-}
-
-Result<void> run_verify(CommandContext& context, const RepairOptions& options) {
-  auto client = ClusterClient::open(context);
-  RAMVOL_RETURN_IF_ERROR(client);
-  const auto route = client->find_route(options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
-  const auto result = client->call_data<VerifyResult>(&DataClient::verify_volume, *route);
-  RAMVOL_RETURN_IF_ERROR(result);
-  const control::VolumeSummary volume =
-      client->call_root<control::VolumeSummary>(&RootClient::get_volume_info, options.volume_name)
-          .value_or(control::VolumeSummary());
-  Result<void> verdict = check_digests(options.volume_name, *result);
-  if (context.is_json) {
-    Json replicas = Json::array();
-    for (const ReplicaDigest& replica : result->replicas) {
-      replicas.push_back(convert_digest_to_json(volume, replica));
-    }
-    print_json({{"name", options.volume_name},
-                {"consistent", verdict.has_value()},
-                {"log_index", result->log_index},
-                {"replicas", replicas}});
-    return verdict;
-  }
-  print_digests(volume, *result);
-  if (verdict) {
-    print_line(fmt::format("The replicas are identical at log_index={}", result->log_index));
-  }
-  return verdict;
-}
 
 void report_corrupt_pages(const VolumeRoute& source, const std::vector<PageKey>& corrupt_keys,
                           Json& zeroed_pages) {
@@ -228,24 +144,6 @@ struct LayerCopy {
   std::shared_ptr<VolumeIo> reader;
 };
 
-// A layer's name changes when it is replaced or deleted, and another volume can then take it.
-template <typename Answer, typename Method>
-Result<Answer> call_root_for_layer(ClusterClient& client, Method method, const VolumeRoute& layer,
-                                   VolumeId (*get_volume_id)(const Answer&)) {
-  for (std::string name = layer.name;;) {
-    Result<Answer> answer = client.call_root<Answer>(method, name);
-    if (answer ? get_volume_id(*answer) == layer.volume_id
-               : answer.error().code != ErrorCode::kNotFound) {
-      return answer;
-    }
-    const auto route = client.call_root<VolumeRoute>(&RootClient::locate_volume, layer.volume_id);
-    RAMVOL_RETURN_IF_ERROR(route);
-    if (std::exchange(name, route->name) == route->name) {
-      return make_error(ErrorCode::kNotFound, "layer {} is not found by its name", name);
-    }
-  }
-}
-
 // An unavailable layer becomes lost once its silent nodes are removed, and with it all its clones.
 Result<bool> needs_layer_copy(ClusterClient& client, const VolumeRoute& layer) {
   if (layer.is_lost) {
@@ -270,10 +168,7 @@ Result<bool> needs_layer_copy(ClusterClient& client, const VolumeRoute& layer) {
 Result<VolumeId> copy_layer(ClusterClient& client, InterruptibleWait& wait,
                             const VolumeRoute& layer, std::vector<LayerCopy>& copies,
                             Json& zeroed_pages) {
-  // The key that a token has got with the clone's route allows only reads through that clone.
-  const auto source =
-      call_root_for_layer<VolumeRoute>(client, &RootClient::find_volume, layer,
-                                       [](const VolumeRoute& route) { return route.volume_id; });
+  const Result<VolumeRoute> source = find_layer_route(client, layer);
   RAMVOL_RETURN_IF_ERROR(source);
   const CreateVolumeOptions request{
       .name = fmt::format("salvage.{:016x}", client.get_stack().get_loop().generate_random()),
@@ -410,10 +305,6 @@ Result<void> run_salvage(CommandContext& context, const RepairOptions& options) 
 }  // namespace
 
 void add_repair_commands(CommandLine& command_line) {
-  auto [verify_command, verify_options] = command_line.add_command(
-      "volume verify", "Compare the replicas, and repair corrupt pages", run_verify);
-  verify_command.add_option("NAME", verify_options.volume_name, "Volume name")->required();
-
   auto [salvage_command, salvage_options] = command_line.add_command(
       "volume salvage", "Copy the surviving replica of a lost volume to a new volume", run_salvage);
   salvage_command.add_option("NAME", salvage_options.volume_name, "The lost volume")->required();

@@ -1,5 +1,8 @@
 """A node whose shared tables are corrupt serves nothing, and is replaced."""
 
+import json
+import os
+
 import pytest
 
 from harness.processes import kill_processes
@@ -29,3 +32,30 @@ def test_node_with_a_corrupt_table_is_rebuilt_after_its_anchor_restarts(start_cl
     cluster.start_node("node-1")
     cluster.wait_until_settled()
     stored_data.assert_intact()
+
+
+def test_verify_repairs_and_reports_the_pages_of_a_layer(start_cluster):
+    cluster, data = start_cluster(3, "64MiB"), os.urandom(PAGE_SIZE)
+    directory = cluster.make_path("mount")
+    cluster.run("run", "--volume", f"parent:{directory}", "--size", "1MiB", "--seal", "--",
+                "dd", f"of={directory}/file", "bs=4096", "iflag=fullblock", input=data)
+    cluster.run("volume", "clone", "parent", "clone")
+    cluster.run("volume", "delete", "parent")
+
+    def verify_after_corruption(*node_names):
+        for name in node_names:
+            with map_segment(cluster.anchors[name]) as segment:
+                offset = -1
+                while (offset := segment.find(data, offset + 1)) >= 0:
+                    segment[offset] ^= 1
+        result = cluster.run("volume", "verify", "clone", "--json", check=False)
+        report = json.loads(result.stdout)
+        return result.returncode, report["consistent"], report["layers"][0]["replicas"]
+
+    assert verify_after_corruption()[:2] == (0, True)  # Every replica has applied the write.
+    exit_code, is_consistent, replicas = verify_after_corruption("node-0")
+    assert (exit_code, is_consistent) == (0, True)
+    assert [replica["corrupt_page_count"] for replica in replicas] == [0] * 3
+    exit_code, is_consistent, replicas = verify_after_corruption("node-0", "node-1", "node-2")
+    assert (exit_code, is_consistent) == (1, False)
+    assert [replica["corrupt_page_count"] for replica in replicas] == [1] * 3
