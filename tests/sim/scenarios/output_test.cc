@@ -147,6 +147,19 @@ TEST_F(Outputs, AreNotRetiredByALeaderThatHasMissedThePublication) {
   EXPECT_EQ(find_artifact(), output_id);
 }
 
+TEST_F(Outputs, AreNotRetiredWhileNoReplicaKnowsOfThePublication) {
+  const VolumeId output_id = seal_output();
+  drop_updates(get_voters(output_id));
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kUnknownOutcome);
+  cluster.advance_time(60s);
+  network.set_frame_filter({});
+  cluster.get_leader(get_root_id()).crash_daemon();  // Its successor repeats the updates.
+
+  cluster.advance_time(10s);
+  EXPECT_EQ(find_artifact(), output_id);
+}
+
 TEST_F(Outputs, AreAbortedIfTheJobDiesAfterTheSeal) {
   const VolumeId old_id = create_parent("artifact", "original");
   const VolumeId output_id = seal_output(/*replaces_existing=*/true);

@@ -118,6 +118,7 @@ TEST_F(BlockLeases, OutlastATransferOfLeadership) {
 TEST_F(BlockLeases, AreNotRenewedByADeposedLeader) {
   network.partition_hosts(holder_client, node_b);
   network.partition_hosts(holder_client, node_c);
+  network.partition_hosts(writer.get_client(), node_a);  // A write there would revoke the page.
   transfer_leadership(ReplicaId{2});
   filter_frames(FrameAction::kDrop, [this](const Host& source, const Host& target, const Frame&) {
     return &target == &node_a && (&source == &node_b || &source == &node_c);
