@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness.programs import RAMVOL_ANCHOR, assert_error
+from harness.programs import RAMVOL, RAMVOL_ANCHOR, assert_error
 from harness.waiting import wait_until
 
 
@@ -214,6 +214,22 @@ def test_anchor_that_restarts_between_two_steps_joins_and_ends_the_rotation(star
     wait_until(lambda: any("starts to use the new secret" in path.read_text()
                            for path in cluster.directory.glob("*.log")), "the second step began")
     cluster.launch_anchor("restarted")
+
+    assert rotation.wait(60) == 0, log_path.read_text()
+    assert operator.get_node("restarted")["state"] == "up"
+
+
+def test_anchor_that_returns_with_the_new_secret_joins_and_ends_the_rotation(start_cluster):
+    cluster = start_cluster(3, "256MiB")
+    cluster.start_node("restarted")
+    secret_path, operator = create_secret(cluster)
+    address, seed = (cluster.get_node(name)["address"] for name in ("restarted", "node-0"))
+    cluster.kill_anchors("restarted")
+    rotation, log_path = cluster.spawn("cluster", "rotate-secret", "--new-secret-file", secret_path)
+    wait_until(lambda: operator.run("status", check=False).returncode == 0, "the rotation began")
+
+    cluster.spawn("--name", "restarted", "--listen", address, "--seed", seed, "--segment-size",
+                  "256MiB", "--secret-file", secret_path, program=RAMVOL.with_name("ramvol-anchor"))
 
     assert rotation.wait(60) == 0, log_path.read_text()
     assert operator.get_node("restarted")["state"] == "up"

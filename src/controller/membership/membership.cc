@@ -216,13 +216,13 @@ std::optional<std::string> Membership::admit_node(const control::Registration& r
   }
   // A registration may be delayed, so it does not prove which of two incarnations is the later.
   // The answer to a probe does, and the probe also invites the node to register again.
-  // Once the root probes with the next secret, an anchor that has started with the previous one
-  // cannot answer. Its rejection proves as much, because every known node accepts both.
-  const bool uses_next_secret =
-      state_.get_access_table().get_entry(kSecretsEntryId).secrets().uses_next_secret();
+  // During a rotation, an anchor that has only the other secret cannot answer. Its rejection proves
+  // as much, because every known node accepts the secret of the probe.
+  const bool is_rotating =
+      !state_.get_access_table().get_entry(kSecretsEntryId).secrets().next_secret().empty();
   for (Node* other : state_.find_nodes_by_address(address)) {
     if (other->incarnation != incarnation) {
-      if (uses_next_secret && other->is_rejecting_secret) {
+      if (is_rotating && other->is_rejecting_secret) {
         replace_node(*other, incarnation);
         continue;
       }
