@@ -15,3 +15,10 @@ A step may have meant that kill, so the directory stays mounted and a second req
 **Cost.** A step must stop a daemon that it has started, if that has written the output. On FUSE, each close of a writable file of such an output reads `/proc` once.
 
 **What stays open.** A writer that exits with an error, or of another signal. A pidfd would give its status, but not whether its step has seen it, and every build has such processes: each failed probe of `configure` is one.
+
+## A killed writer whose close was not reported
+
+A later tester published a staged output after SIGKILL had ended `tool` in `tool > out/file`, in 10 of 10 runs, and in about a tenth of the runs beside other writers. Only a close made the mount look for a kill. fanotify reports only a file's last close, which was the shell's, and the pidfds of exited writers were erased unread.
+
+The mount now reads the exit status of each writer when it erases its pidfd, and before a publication. So a kill counts without an open file too, on FUSE as well: a script that is killed between two files has not finished either. That needs Linux 6.15.
+`test_publish_is_refused_after_a_killed_writer_whose_close_is_not_the_last` shows it.

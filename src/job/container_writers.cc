@@ -38,7 +38,6 @@ pid_t ContainerWriters::find_init_id(const ProcessStatus& process) const {
   return 0;
 }
 
-// The runtime of a container reports the end of its first process, and may kill that as a rule.
 void ContainerWriters::record_writer(const ProcessStatus& process) {
   const pid_t process_id = process.process_id;
   if (process.is_namespace_init || writers_.contains(process_id)) {

@@ -29,7 +29,6 @@ class ContainerWriters {
 
   // Returns "process=NAME pid=ID" for a writer that the end of its namespace has killed.
   std::optional<std::string> find_killed_writer();
-  void clear_killed_writer() { killed_writer_.reset(); }
 
  private:
   struct Writer {

@@ -184,9 +184,11 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
   if (output.failure_cause) {
     return output.failure_cause;
   }
-  if (auto cause = output.mount->get_writers().find_container_interruption();
-      cause && output.needs_evidence()) {
-    return cause;
+  if (const auto writer = output.mount->get_writers().find_killed_container_writer();
+      writer && output.needs_evidence()) {
+    return *writer +
+           " had changed it, and got SIGKILL when its container ended; let the container's command "
+           "wait for that process";
   }
   if (output.is_to_be_sealed &&
       (activity.has_writable_files || activity.last_change_time > end_time_)) {

@@ -43,21 +43,15 @@ Result<void> wait_for_step_writers(EventLoop& loop, const JobOutput& output, pid
   for (const Time request_time = read_boot_clock();; loop.run_once(kStepCheckInterval)) {
     const DirectoryActivity activity = output.mount->get_activity();
     const Time now = read_boot_clock();
-    if (const pid_t id = output.mount->get_writers().get_killed_writer_id(); id != 0) {
+    // In this order, one of the two checks sees a writer that is killed meanwhile.
+    std::optional<std::string> cause = find_running_step_writer(output, requester_pid);
+    if (const pid_t id = output.mount->get_writers().find_killed_writer_id(); id != 0) {
       return make_error(
           ErrorCode::kSystem,
           "directory={} stays mounted and is not published, because SIGKILL has ended "
-          "pid={} while it wrote a file there; if the files are complete, repeat the command",
+          "pid={}, which had changed it; if the files are complete, repeat the command",
           output.directory, id);
     }
-    if (const auto cause = output.mount->get_writers().find_container_interruption();
-        cause && output.needs_evidence()) {
-      return make_error(ErrorCode::kSystem,
-                        "directory={} stays mounted and is not published, because {}; if the files "
-                        "are complete, repeat the command",
-                        output.directory, *cause);
-    }
-    std::optional<std::string> cause = find_running_step_writer(output, requester_pid);
     if (!cause && !activity.has_writable_files &&
         now - activity.last_change_time < get_quiet_period(activity, request_time, requester_pid)) {
       cause = "a process still changes it";

@@ -39,10 +39,7 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
   }
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
-  record_process(status ? status->process_id : thread_id, now);
-  if (status) {
-    container_writers_.record_writer(*status);
-  }
+  record_process(status.value_or(ProcessStatus{.process_id = thread_id}), now);
   // A runner of steps, such as sshd, starts each in a new session, and outlives it.
   while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
     const pid_t child_session_id = status->session_id;
@@ -51,53 +48,70 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
       break;
     }
     recent_ids_.insert(status->process_id);
-    record_process(status->process_id, now);
-    container_writers_.record_writer(*status);
+    record_process(*status, now);
   }
 }
 
-void WriterHistory::record_process(pid_t process_id, Time now) {
+// The runtime of a container reports the end of its first process, and may kill that as a rule.
+void WriterHistory::record_process(const ProcessStatus& process, Time now) {
+  const pid_t process_id = process.process_id;
   process_times_[process_id] = now;
-  if (!tracks_steps_ || initial_ids_.contains(process_id)) {
+  if (!tracks_steps_) {
+    container_writers_.record_writer(process);
+    return;
+  }
+  if (initial_ids_.contains(process_id)) {
     return;
   }
   if (step_processes_.size() >= prune_count_) {
-    absl::erase_if(step_processes_,
-                   [](const auto& entry) { return has_process_exited(entry.second); });
+    erase_exited_step_processes();
     prune_count_ = step_processes_.size() + 16;
   }
   if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
     step_processes_[process_id] = std::move(pidfd);
+    if (process.is_namespace_init) {
+      acknowledged_ids_.insert(process_id);
+    }
   }
 }
 
 // A step stops its own processes with SIGTERM, and reports the failure of those that it runs.
-void WriterHistory::record_close(pid_t thread_id) {
-  container_writers_.record_close(thread_id);
-  if (step_processes_.empty()) {
-    return;
-  }
-  const std::optional<ProcessStatus> status = read_process_status(thread_id);
-  const auto process = step_processes_.find(status ? status->process_id : thread_id);
-  if (process != step_processes_.end() && !acknowledged_ids_.contains(process->first) &&
+void WriterHistory::check_for_kill(pid_t process_id, pid_t thread_id) {
+  const auto process = step_processes_.find(process_id);
+  if (process != step_processes_.end() && !acknowledged_ids_.contains(process_id) &&
       was_process_killed(thread_id, process->second)) {
-    killed_writer_id_ = process->first;
+    killed_writer_id_ = process_id;
   }
 }
 
-std::optional<std::string> WriterHistory::find_container_interruption() {
-  const std::optional<std::string> writer = container_writers_.find_killed_writer();
-  return writer ? std::optional(*writer +
-                                " had changed it, and got SIGKILL when its container ended; let "
-                                "the container's command wait for that process")
-                : std::nullopt;
+void WriterHistory::erase_exited_step_processes() {
+  absl::erase_if(step_processes_, [this](const auto& entry) {
+    const bool has_exited = has_process_exited(entry.second);
+    if (has_exited) {
+      check_for_kill(entry.first, entry.first);
+    }
+    return has_exited;
+  });
+}
+
+// Before Linux 6.15, this is the last moment at which a kill can be seen.
+void WriterHistory::record_close(pid_t thread_id) {
+  container_writers_.record_close(thread_id);
+  if (!step_processes_.empty()) {
+    const std::optional<ProcessStatus> status = read_process_status(thread_id);
+    check_for_kill(status ? status->process_id : thread_id, thread_id);
+  }
+}
+
+pid_t WriterHistory::find_killed_writer_id() {
+  erase_exited_step_processes();
+  return killed_writer_id_;
 }
 
 void WriterHistory::acknowledge_step_writers() {
   const std::vector<pid_t> ids = list_step_writers();
   acknowledged_ids_.insert(ids.begin(), ids.end());
   killed_writer_id_ = 0;
-  container_writers_.clear_killed_writer();
 }
 
 void WriterHistory::record_lost_changes(Time earliest_time) {

@@ -36,10 +36,12 @@ class WriterHistory {
   [[nodiscard]] std::vector<pid_t> list_writer_ids() const;
   // Returns the writers that still run, and were started after start_tracking_steps().
   [[nodiscard]] std::vector<pid_t> list_step_writers() const;
-  // Returns one of those writers that SIGKILL has ended with a file open, or 0.
-  [[nodiscard]] pid_t get_killed_writer_id() const { return killed_writer_id_; }
-  // Returns why the directory may be incomplete, if the end of a container has killed a writer.
-  std::optional<std::string> find_container_interruption();
+  // Returns a writer that was started after that call and that SIGKILL has ended, or 0.
+  pid_t find_killed_writer_id();
+  // The same without steps, for a kill by the end of a container.
+  std::optional<std::string> find_killed_container_writer() {
+    return container_writers_.find_killed_writer();
+  }
   // The user has been told of that writer, and to end those that run. So their kills count no more.
   void acknowledge_step_writers();
 
@@ -49,7 +51,9 @@ class WriterHistory {
     Time end_time;
   };
 
-  void record_process(pid_t process_id, Time now);
+  void record_process(const ProcessStatus& process, Time now);
+  void check_for_kill(pid_t process_id, pid_t thread_id);
+  void erase_exited_step_processes();
 
   // The time of the last record, which tells a process from a later one with its id.
   absl::flat_hash_map<pid_t, Time> process_times_;
@@ -64,7 +68,7 @@ class WriterHistory {
   bool tracks_steps_ = false;
   absl::flat_hash_set<pid_t> initial_ids_;                     // Of the processes before the steps.
   absl::flat_hash_map<pid_t, FileDescriptor> step_processes_;  // The values are pidfds.
-  absl::flat_hash_set<pid_t> acknowledged_ids_;
+  absl::flat_hash_set<pid_t> acknowledged_ids_;                // Their kills do not count.
   pid_t killed_writer_id_ = 0;
   std::size_t prune_count_ = 0;  // Of step_processes_.
 };

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.files import MIB, requires_root, requires_staging
+from harness.files import MIB, get_kernel_version, requires_root, requires_staging
 from harness.front_ends import is_mounted
 from harness.known_issues import mark_known_issue
 from harness.processes import kill_processes
@@ -150,6 +150,21 @@ def test_publish_is_refused_once_after_a_writer_was_killed(cluster, size, signal
             if signal_number == signal.SIGKILL:
                 result = cluster.run("unmount", directory, "--publish", check=False)
                 assert result.returncode == 1 and b"has ended pid=%d" % writer.pid in result.stderr
+        cluster.run("unmount", directory, "--publish")
+
+
+@pytest.mark.skipif(get_kernel_version() < (6, 15), reason="needs Linux 6.15")
+@with_and_without_staging
+@pytest.mark.parametrize("redirection", ["> $0/a", ""], ids=["shared-descriptor", "closed-file"])
+def test_publish_is_refused_after_a_killed_writer_whose_close_is_not_the_last(
+    cluster, size, redirection
+):
+    writer = "echo first; echo first > $0/b; sleep 2; kill -KILL $$"
+    script = f"{{ sh -c '{writer}' $0; true; }} {redirection}; seq 40 | xargs -I@ touch $0/@"
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        run_command("sh", "-c", script, directory)
+        result = cluster.run("unmount", directory, "--publish", check=False)
+        assert result.returncode == 1 and b"SIGKILL has ended" in result.stderr
         cluster.run("unmount", directory, "--publish")
 
 

@@ -63,7 +63,7 @@ def test_publish_is_refused_once_after_the_end_of_a_container(cluster, size, tmp
     with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
         subprocess.run(["sh", "-c", script, directory], cwd=tmp_path, check=True)
         result = cluster.run("unmount", directory, "--publish", check=False)
-        assert result.returncode == 1 and MESSAGE in result.stderr.decode()
+        assert result.returncode == 1 and b"SIGKILL has ended" in result.stderr
         cluster.run("unmount", directory, "--publish")
 
 
