@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness.programs import RAMVOL, RAMVOL_ANCHOR, assert_error
+from harness.programs import RAMVOL_ANCHOR, assert_error
 from harness.waiting import wait_until
 
 
@@ -229,7 +229,7 @@ def test_anchor_that_returns_with_the_new_secret_joins_and_ends_the_rotation(sta
     wait_until(lambda: operator.run("status", check=False).returncode == 0, "the rotation began")
 
     cluster.spawn("--name", "restarted", "--listen", address, "--seed", seed, "--segment-size",
-                  "256MiB", "--secret-file", secret_path, program=RAMVOL.with_name("ramvol-anchor"))
+                  "256MiB", "--secret-file", secret_path, program=RAMVOL_ANCHOR)
 
     assert rotation.wait(60) == 0, log_path.read_text()
     assert operator.get_node("restarted")["state"] == "up"
