@@ -30,26 +30,35 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
   if (thread_id <= 0 || !recent_ids_.insert(thread_id).second) {
     return;
   }
+  const bool was_identified =
+      process_times_.contains(thread_id) && !unknown_writers_.contains(thread_id);
   const pid_t session_id = getsid(thread_id);
   if (session_id >= 0) {
     session_times_[session_id] = now;
-  } else if (!process_times_.contains(thread_id) || unknown_writers_.contains(thread_id)) {
+  }
+  if ((!record_ancestry(thread_id, now) || session_id < 0) && !was_identified) {
     Interval& interval = unknown_writers_[thread_id];
     interval = {std::min(interval.start_time, earliest_time), now};
   }
+}
+
+bool WriterHistory::record_ancestry(pid_t thread_id, Time now) {
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
   record_process(status.value_or(ProcessStatus{.process_id = thread_id}), now);
-  // A runner of steps, such as sshd, starts each in a new session, and outlives it.
+  pid_t last_id = thread_id;
   while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
     const pid_t child_session_id = status->session_id;
-    status = read_process_status(status->parent_id);
+    last_id = status->parent_id;
+    status = read_process_status(last_id);
+    // A runner of steps, such as sshd, starts each in a new session, and outlives it.
     if (!status || (tracks_steps_ && status->session_id != child_session_id)) {
       break;
     }
     recent_ids_.insert(status->process_id);
     record_process(*status, now);
   }
+  return status || may_thread_exist(last_id);
 }
 
 // The runtime of a container reports the end of its first process, and may kill that as a rule.

@@ -51,6 +51,8 @@ class WriterHistory {
     Time end_time;
   };
 
+  // Returns false if the thread or one of its ancestors was reaped before it could be read.
+  bool record_ancestry(pid_t thread_id, Time now);
   void record_process(const ProcessStatus& process, Time now);
   void check_for_kill(pid_t process_id, pid_t thread_id);
   void erase_exited_step_processes();
