@@ -46,7 +46,12 @@ void FileExtender::inspect_tail(InodeId inode_id, pid_t thread_id,
     }
     handler();
   };
-  if (!has_cached_tail(inode_id, size)) {
+  if (has_cached_tail(inode_id, size) && is_attempt("drop")) {
+    tail_checks_[thread_id] = {.has_data = false};
+    handler();
+    return;
+  }
+  if (!has_cached_tail(inode_id, size) || is_attempt("keep")) {
     complete(0);
     return;
   }
@@ -67,7 +72,7 @@ void FileExtender::inspect_tail(InodeId inode_id, pid_t thread_id,
 void FileExtender::extend_file(const Extent& range, pid_t thread_id,
                                const std::function<void()>& handler) {
   const auto check = tail_checks_.extract(thread_id);
-  const bool needs_zeroing =
+  const bool needs_zeroing = is_attempt("drop") ? true :
       check ? check.mapped().has_data ||
                   check.mapped().withdrawal_count != mount_.session->get_withdrawal_count()
             : mount_.killed_writes->needs_repair(range.stream_id);
