@@ -12,17 +12,11 @@
 
 #include <array>
 #include <cstdint>
-#include <cstdlib>
 #include <optional>
 #include <string_view>
 #include <vector>
 
 namespace ramvol {
-
-inline bool is_attempt(std::string_view name) {
-  const char* value = std::getenv("RAMVOL_ATTEMPT");
-  return value != nullptr && name == value;
-}
 
 struct SystemCall {
   bool operator==(const SystemCall&) const = default;

@@ -46,12 +46,7 @@ void FileExtender::inspect_tail(InodeId inode_id, pid_t thread_id,
     }
     handler();
   };
-  if (has_cached_tail(inode_id, size) && is_attempt("drop")) {
-    tail_checks_[thread_id] = {.has_data = false};
-    handler();
-    return;
-  }
-  if (!has_cached_tail(inode_id, size) || is_attempt("keep")) {
+  if (!has_cached_tail(inode_id, size)) {
     complete(0);
     return;
   }
@@ -72,7 +67,7 @@ void FileExtender::inspect_tail(InodeId inode_id, pid_t thread_id,
 void FileExtender::extend_file(const Extent& range, pid_t thread_id,
                                const std::function<void()>& handler) {
   const auto check = tail_checks_.extract(thread_id);
-  const bool needs_zeroing = is_attempt("drop") ? true :
+  const bool needs_zeroing =
       check ? check.mapped().has_data ||
                   check.mapped().withdrawal_count != mount_.session->get_withdrawal_count()
             : mount_.killed_writes->needs_repair(range.stream_id);

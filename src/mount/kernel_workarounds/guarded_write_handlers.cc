@@ -3,10 +3,7 @@
 //
 // Test: those that the headers of the workarounds name.
 // Removable once all of them are.
-#include <sys/syscall.h>
-
 #include <functional>
-#include <map>
 
 #include "mount/common_handlers.h"
 #include "mount/kernel_workarounds/buffer_populator.h"
@@ -60,26 +57,6 @@ void guard_write_back(const FuseRequest& request, const Extent& range, Bytes dat
 void guard_write(const FuseRequest& request, const Extent& range, Bytes data,
                  const fuse_file_info& file_info) {
   WriterMount& mount = get_writer(request);
-  static std::map<pid_t, std::vector<std::byte>> first_parts;
-  if (auto part = first_parts.extract(request.get_thread_id())) {
-    std::vector<std::byte>& bytes = part.mapped();
-    const Extent whole{range.stream_id, range.offset - bytes.size(), bytes.size() + range.length};
-    bytes.insert(bytes.end(), data.begin(), data.end());
-    const Caller caller = begin_write(request, whole, file_info.flags);
-    mount.file_system->write_file(caller, whole.stream_id, whole.offset, bytes,
-                                  std::bind_front(complete_write, request, caller, range));
-    return;
-  }
-  if (is_attempt("join") && range.length < kPageSize &&
-      (range.offset + range.length) % kPageSize == 0) {
-    const SystemCall call = read_system_call(request.get_thread_id()).value_or(SystemCall());
-    if ((call.number == SYS_write || call.number == SYS_pwrite64) &&
-        call.arguments[2] > range.length && call.arguments[2] < kMaxTransferBytes) {
-      first_parts[request.get_thread_id()].assign(data.begin(), data.end());
-      request.reply_written_length(range.length);
-      return;
-    }
-  }
   if (!mount.killed_writes->needs_repair(range.stream_id)) {
     mount.kernel_inodes.get_inode(range.stream_id).written_back_pages = {};
   }

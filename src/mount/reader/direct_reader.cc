@@ -75,8 +75,6 @@ void DirectReader::read_file(pid_t thread_id, const Extent& range,
   } else if (call && !remainder->call_offset && !is_scalar_read(*call) &&
              !is_vectored_read(*call)) {
     continue_asynchronous_read(thread_id, range, callback);
-  } else if (is_attempt("remainder") && !call && remainder != nullptr && !remainder->call_offset) {
-    continue_asynchronous_read(thread_id, range, callback);
   } else {
     read_first_part(thread_id, range, callback);
   }
@@ -110,17 +108,17 @@ bool DirectReader::read_split_call(pid_t thread_id, const Extent& range,
   if (is_running) {
     defer_read(thread_id, range, callback);
   }
-  if (!call && (is_running || !is_attempt("remainder"))) {
+  if (!call) {
     return is_running;
   }
   Remainder whole{.range = {range.stream_id, range.offset, kMaxTransferBytes}};
-  if (call && (is_scalar_read(*call) || is_vectored_read(*call))) {
+  if (is_scalar_read(*call) || is_vectored_read(*call)) {
     whole.range.length = get_max_call_length(*call, range.length);
     whole.call_offset = range.offset;
     if (whole.range.length <= range.length || read_call_offset(thread_id, *call) != range.offset) {
       return false;
     }
-  } else if (call && !may_be_split(range.length, kAssumedBufferCount)) {
+  } else if (!may_be_split(range.length, kAssumedBufferCount)) {
     return false;
   }
   auto handle_data = [=, this](const FileResult<Bytes>& data) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 #include <utility>
-#include "fuse/thread_state.h"
 
 namespace ramvol {
 namespace {
@@ -139,9 +138,6 @@ void DirectoryPlanner::add_removed_directory(InodeId inode_id) {
   std::ranges::reverse(step.path);
   step.stale_names = take_stale_names(inode_id);
   std::ranges::move(take_unlinked_names(inode_id), std::back_inserter(step.stale_names));
-  if (is_attempt("name")) {
-    return;
-  }
   required_ids_.push_back(step.ancestor_id);
   update_.plan.removed_directories.push_back(std::move(step));
 }

@@ -1,6 +1,5 @@
 #include "mount/reader/file_expiry.h"
 
-#include "fuse/thread_state.h"
 #include "mount/reader/call_deadlines.h"
 
 namespace ramvol {
@@ -36,7 +35,7 @@ void FileExpiry::check_expiry() {
 // No size has been sent since `due_time`, however long the mount has been paused.
 void FileExpiry::start_expiry(Time due_time) {
   expiry_time_ = kNever;
-  raise_time_ = std::max(raise_time_, expiring_ids_.empty() && !is_attempt("size") ? due_time + kSizeRaiseDelay : Time());
+  raise_time_ = std::max(raise_time_, expiring_ids_.empty() ? due_time + kSizeRaiseDelay : Time());
   for (const InodeId inode_id : view_.list_open_files()) {
     if (!is_expiring(inode_id) && view_.begin_expiry(inode_id)) {
       expiring_ids_.insert(inode_id);

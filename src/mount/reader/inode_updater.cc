@@ -62,11 +62,7 @@ Time InodeUpdater::poll() {
   if (loop_.get_time() >= lookup_deadline_) {
     resume_lookups();
   }
-  for (const auto& handler : std::exchange(lease_waiters_, {})) {
-    handler();
-  }
-  const Time remainder_time =
-      std::min(direct_reader_.poll(), lease_waiters_.empty() ? kNever : loop_.get_time() + 1ms);
+  const Time remainder_time = direct_reader_.poll();
   if (!is_stopping_) {
     follower_.poll();
   }
@@ -141,10 +137,6 @@ void InodeUpdater::synchronize_tree_inode(InodeId inode_id, const FileResult<con
                                           const FileCallback<FileStatus>& callback) {
   expiry_.check_expiry();
   if (const auto status = tree ? view_.find_removed_directory(**tree, inode_id) : std::nullopt) {
-    if (is_attempt("parent") && view_.find_last_parent(**tree, inode_id) == 0) {
-      callback(tl::unexpected(ESTALE));
-      return;
-    }
     view_.is_removal_applied(**tree, inode_id) && !probes_.is_granting_search()
         ? callback(*status)
         : update_directory(**tree, inode_id, callback);
@@ -283,21 +275,8 @@ void InodeUpdater::open_file(InodeId inode_id, const std::function<void(int)>& c
   view_.record_open(inode_id);
   open_predictor_.record_open(inode_id);
   reader_session_.add_registration(inode_id, InodeRegistration::kIsOpen);
-  await_file_lease(inode_id, complete);
-}
-
-void InodeUpdater::await_file_lease(InodeId inode_id, const FileCallback<FileStatus>& callback) {
-  if (is_attempt("size")) {
-    file_system_.get_lease().add_file(inode_id);
-  }
   reader_session_.get_leased_tree(inode_id, [=, this](const FileResult<const FileTree*>& tree) {
-    if (tree && is_attempt("size") && !file_system_.get_lease().may_cache_file(inode_id)) {
-      file_system_.confirm_tree([=, this](const auto& /*tree*/) {
-        lease_waiters_.emplace_back([=, this] { await_file_lease(inode_id, callback); });
-      });
-    } else {
-      update_file(inode_id, tree, callback);
-    }
+    update_file(inode_id, tree, complete);
   });
 }
 

@@ -87,7 +87,6 @@ class InodeUpdater {
                               const FileCallback<FileStatus>& callback);
   void update_file(InodeId inode_id, const FileResult<const FileTree*>& tree,
                    const FileCallback<FileStatus>& callback);
-  void await_file_lease(InodeId inode_id, const FileCallback<FileStatus>& callback);
   void remove_open_file(InodeId inode_id);
   Request& queue_request(InodeId inode_id);
   void requeue_request(InodeId inode_id);
@@ -120,7 +119,6 @@ class InodeUpdater {
   OpenPredictor open_predictor_{reader_session_, view_};
   ChangeApplier applier_{*this, file_system_, reader_session_, session_};
   ChangeFollower follower_{file_system_, reader_session_, applier_};
-  std::vector<std::function<void()>> lease_waiters_;
   std::deque<InodeId> queued_ids_;  // The keys of queued_requests_, oldest first.
   absl::flat_hash_map<InodeId, Request> queued_requests_;
   std::optional<Request> active_request_;

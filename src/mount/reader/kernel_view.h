@@ -127,7 +127,6 @@ class KernelView {
 
  private:
   friend class DirectoryPlanner;
-  friend class InodeUpdater;
 
   // Identifies a name until it is removed. A rename that replaces its inode keeps the cookie.
   struct EntryId {

@@ -2,8 +2,6 @@
 
 #include <cerrno>
 
-#include "fuse/thread_state.h"
-
 namespace ramvol {
 namespace {
 
@@ -162,16 +160,6 @@ bool PageReader::drop_changed_pages(const TreeLease::Changes& changes) {
            (has_name(file_system_.get_tree(), inode_id) || !file_system_.is_tree_current());
   });
   record_dropped_pages();
-  if (is_attempt("size")) {
-    if (std::ranges::any_of(view_.list_open_files(), [&](InodeId inode_id) {
-          return changes.has_data(inode_id) && !view_.is_size_expired(inode_id);
-        })) {
-      expiry_.expire_files();
-    }
-    if (!expiry_.is_idle()) {
-      return false;
-    }
-  }
   notice_time_ = invalidator_.is_drop_complete() ? kNever : notice_time_;
   return invalidator_.is_drop_complete();
 }

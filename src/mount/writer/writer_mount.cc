@@ -46,7 +46,7 @@ Result<void> WriterMount::start() {
   add_probe_handlers(operations, *this);
   const bool defers_changes = options.mode >= WriterMode::kWriteBack && !options.is_private;
   RAMVOL_RETURN_IF_ERROR(
-      mount_directory(operations, {.needs_syncfs = (defers_changes || (is_attempt("block") && !options.is_private)) && !options.may_publish,
+      mount_directory(operations, {.needs_syncfs = defers_changes && !options.may_publish,
                                    .request_timeout = get_request_timeout()}));
   if ((defers_changes || queues_write_backs_) && options.may_be_unmounted && !options.is_private) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
