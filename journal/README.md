@@ -75,6 +75,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [A mapped store undid a direct write](bugs/store-undid-direct-write.md)
 - [Another thread's query let a zeroed append through](bugs/foreign-query-hid-zeroed-append.md)
 - [The writer's open issues after 0.4.0: proofs and rejected fixes](design/writer-open-issues.md)
+- [Built attempts at the open faults of mounts](design/mount-attempts.md)
 - [Each change visited every open, unlinked file](bugs/changes-visited-open-orphans.md)
 - [Staged directories: tmpfs for an output, and no overlayfs for a cache](design/staged-directories.md)
 - [The importer, and tar streams](design/import-and-export.md)

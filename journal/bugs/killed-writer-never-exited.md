@@ -8,6 +8,6 @@
 
 An independent, model-run test deadlocked the first version with `/bin/sh` in the volume itself. A helper thread now starts it (`test_extension_returns_if_the_shell_is_in_the_volume`).
 
-**Still open.** If that shell is killed too, as with the whole cgroup, no process is left to abort. It is also absent until it has started, at the process limit, without `/bin/sh`, and without root unless fusectl is mounted.
+**Still open.** If that shell is killed too, as with the whole cgroup, no process is left to abort. It is also absent until it has started, at the process limit, without `/bin/sh`, and without root unless fusectl is mounted. [Two further fixes](../design/mount-attempts.md#a-killed-writer-that-never-exits-and-readahead-that-fills-a-memory-limit) were built and rejected.
 
 **Test.** `test_file_killed_writer.py`. Its case `with_watchdog` is expected to fail.

@@ -1,6 +1,6 @@
 # Faults of readers that stay open
 
-Each was considered after [the three rules](../design/reader-rules.md) were in place. Except where a row says so, no fix was built, and the reason is from reading the code, not from an experiment.
+Each was considered after [the three rules](../design/reader-rules.md) were in place. Except where a row says so, no fix was built, and the reason is from reading the code, not from an experiment. [Several were built later](../design/mount-attempts.md).
 
 | Fault | The proposed fix, and what stands in its way |
 |---|---|

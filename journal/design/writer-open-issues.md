@@ -1,6 +1,6 @@
 # The writer's open issues after 0.4.0: proofs and rejected fixes
 
-Each verdict here is from reading `fs/fuse` of Linux 6.1.197, 6.12.124 and the development tree. None of these fixes was built.
+Each verdict here is from reading `fs/fuse` of Linux 6.1.197, 6.12.124 and the development tree. None of these fixes was built then. [Several were later](mount-attempts.md).
 
 ## No fix exists
 

@@ -21,10 +21,10 @@ class VolumeChannel {
 
   void write_batch(WriteBatch batch, Callback<WriteResult> callback);
 
-  // For a short time after a failed read, fails inside the call with the same error. The kernel
-  // repeats a failed lookup, which would otherwise double the time until the system call fails.
   [[nodiscard]] bool has_seen_seal() const { return volume_->has_seen_seal(); }
 
+  // For a short time after a failed read, fails inside the call with the same error. The kernel
+  // repeats a failed lookup, which would otherwise double the time until the system call fails.
   // With `min_log_index`, see ClockedVolumeIo::read_since_async().
   void read_extents(ReadRequest request, Callback<ReadResult> callback,
                     std::optional<std::uint64_t> min_log_index = {});

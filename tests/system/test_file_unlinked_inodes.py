@@ -386,6 +386,33 @@ def test_removed_directory_leads_to_removed_parents_that_the_reader_never_saw(wr
         assert os.path.samestat(os.stat("../../..", dir_fd=moved), reader.path.stat())
 
 
+@mark_known_issue("a removed directory leads to an earlier parent once its last one is forgotten",
+                  failure="!= earlier_parent_id")
+@pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
+def test_removed_directory_has_no_earlier_parent_after_many_deletions(writer, reader, is_full_size):
+    if not is_full_size:
+        pytest.skip("needs --full-size")
+    for name in ("old/moved", "new"):
+        (writer.path / name).mkdir(parents=True)
+    save_changes(writer)
+    earlier_parent_id = (writer.path / "old").stat().st_ino
+    with close_on_exit(os.open(reader.path / "old/moved", os.O_RDONLY)) as moved:
+        with pause_processes([reader.process]):
+            (writer.path / "old/moved").rename(writer.path / "new/moved")
+            shutil.rmtree(writer.path / "new")
+            for delay_seconds in (20, 0, 0):
+                for _ in range(1100):
+                    (writer.path / "temporary").mkdir()
+                    (writer.path / "temporary").rmdir()
+                fill_volume(writer.path / "filler")
+                (writer.path / "filler").unlink()
+                time.sleep(delay_seconds)  # The session lasts 8 s, and its orphans 10 s more.
+            save_changes(writer)
+        assert os.fstat(moved).st_nlink == 0
+        with contextlib.suppress(FileNotFoundError):
+            assert os.stat("..", dir_fd=moved).st_ino != earlier_parent_id
+
+
 def test_path_of_a_directory_follows_a_rename(writer, reader):
     """The link in /proc comes from the same names as getcwd."""
     (writer.path / "old").mkdir()
