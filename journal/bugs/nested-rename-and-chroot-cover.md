@@ -8,3 +8,9 @@
 | In a chroot whose root is no mount point, a mount covers an ancestor of the directory; 6 of 6 runs | The mount table omits the mount that holds such a root, and the search for covers stopped at a parent without a row | It needs only the parent's id | `MountTableFile.FindsACoverWhoseParentIsOutsideTheChroot` |
 
 **Cost.** A job with a directory between two nested mounts starts one more thread, and wakes every 100 ms if the outer mount is FUSE.
+
+## Writes beneath the mount
+
+The same tester let a service write an output, whose mount namespace lacked the mount. `run` published an empty output in 5 of 5 runs, because only `unmount --publish` compared the covered directory's mtime.
+`run` now does so for outputs and seals. It does not for other mounts, whose directory can be the working directory of the job's caller. A change that leaves that mtime alone, as in a subdirectory, still goes unnoticed.
+The test is `test_file_that_is_created_beneath_the_mount_prevents_the_seal`.

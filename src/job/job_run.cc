@@ -154,7 +154,9 @@ class JobRun {
                         "reach the volume",
                         request->options.directory);
     }
-    return combine_results(volumes.check_operations(), volumes.check_visibility());
+    return combine_results(volumes.check_operations(), volumes.check_visibility().and_then([&] {
+      return volumes.check_covered_directories();
+    }));
   }
 
   [[nodiscard]] Result<void> check_supervisor() const {

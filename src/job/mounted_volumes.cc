@@ -232,9 +232,14 @@ Result<void> MountedVolumes::check_visibility() {
   return combine_results(result, table_events_->resume_watching());
 }
 
+// The caller of a job may be in its directory, so only what the job makes final counts there.
 Result<void> MountedVolumes::check_covered_directories() const {
   for (const Volume& volume : volumes_) {
-    if (volume.request.directory->read_modification_time() != volume.covered_modification_time) {
+    const MountRequest& request = volume.request;
+    const bool is_checked = !request.is_job || (request.outer_directory.empty() && !volume.cache &&
+                                                request.seals_volume());
+    if (is_checked &&
+        request.directory->read_modification_time() != volume.covered_modification_time) {
       return make_error(ErrorCode::kSystem,
                         "a process has changed directory={} beneath the mount, so its writes did "
                         "not reach the volume; enter the directory only after the mount",

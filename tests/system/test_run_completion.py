@@ -311,3 +311,14 @@ def test_cancellation_during_the_final_flush_prevents_seal_and_publication(clust
         wait_until(lambda: not guard.is_running(), "the job had reaped its guard")
         job.process.terminate()
     job.assert_incomplete("cancelled by SIGTERM")
+
+
+@requires_root
+def test_file_that_is_created_beneath_the_mount_prevents_the_seal(cluster):
+    for kind in STRICT_KINDS:
+        job = Job(cluster, kind, "echo $$; cat", name=kind)
+        job.wait_for_message("\n")
+        script = "while umount --no-canonicalize --lazy $0; do :; done; touch $0/file"
+        subprocess.run(["unshare", "--mount", "sh", "-ec", script, job.directory], check=True)
+        job.finish_command()
+        job.assert_incomplete("beneath the mount")
