@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/read_lease.h"
+
 namespace ramvol {
 namespace {
 
@@ -32,7 +34,16 @@ Duration StallDetector::get_wait_time() const {
                                : Duration::zero());
 }
 
-bool StallDetector::has_overdue_write() const { return get_wait_time() >= kMaxWaitTime; }
+// An uncommitted entry that a quorum has stored awaits a read lease, as it would at a successor.
+bool StallDetector::has_overdue_write() const {
+  if (get_wait_time() < kMaxWaitTime) {
+    return false;
+  }
+  const LogIndex quorum_index =
+      replicators_.get_quorum_value(&Progress::match_index, state_.store.log.get_last_index());
+  return quorum_index <= state_.get_commit_index() ||
+         state_.get_uncommitted_age() >= kMaxWaitTime + kLeaderLeaseDuration;
+}
 
 bool StallDetector::check_stall() {
   const Duration now = state_.context.get_running_time();

@@ -167,6 +167,17 @@ TEST_F(BlockLeases, OfADeadHolderAreNotRenewedByFrequentRestarts) {
   cluster.advance_time(10s);
 }
 
+TEST_F(BlockLeases, OfADeadHolderCauseNoHandoverBesideRestarts) {
+  holder_client.restart_client();
+  for (int restart_count = 1; restart_count <= 6; ++restart_count) {
+    cluster.get_scheduler().schedule_after(restart_count * 390ms,
+                                           [this] { node_a.crash_daemon(); });
+  }
+
+  EXPECT_GT(measure_write('b'), 2600ms) << "the write has not waited as long as a stalled one";
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 TEST_F(BlockLeases, EndWithTheirRelease) {
   EXPECT_OK(holder.release_attachment());
   holder_client.restart_client();
