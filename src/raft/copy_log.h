@@ -37,6 +37,8 @@ class CopyLogCoordinator {
   void update_pin(LogIndex commit_index) const;
 
   // On a leader that is itself copying: hands over to a complete voter that has its whole log.
+  // That starts with the first heartbeat, so that the other voter gets the log too: the first one
+  // may be unable to lead, because a later entry of its log is corrupt.
   void hand_over_leadership();
   void schedule_handover_retry() { has_handed_over_ = false; }
 
@@ -46,7 +48,7 @@ class CopyLogCoordinator {
 
   RaftState& state_;
   const ReplicatorSet& replicators_;
-  bool has_handed_over_ = false;
+  bool has_handed_over_ = true;
 };
 
 }  // namespace ramvol

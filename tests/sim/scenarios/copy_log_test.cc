@@ -97,6 +97,28 @@ TEST_F(CopyLog, SuppliesItsEntriesToTheCompleteVoterAfterTheLossOfTheLeader) {
 }
 
 // If node B had to copy too, the loss of node A would leave no complete replica.
+TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
+  write_texts_without_node_b();
+  node_c.stop_daemon();
+  writer.start_write(kPageSize, "uncommitted text");
+  cluster.advance_time(50ms);
+  for (const std::string_view text : {"text-00", "uncommitted text"}) {
+    const std::string_view segment = to_string_view(node_a.get_segment());
+    for (std::size_t offset = 0; (offset = segment.find(text, offset)) != std::string_view::npos;) {
+      node_a.get_segment()[offset] ^= std::byte{1};
+    }
+  }
+  suspend_copy();
+  node_c.start_daemon();
+  cluster.advance_time(1s);
+  network.set_link_rate(node_c, node_b, 100 * kKiB);  // Node A thus answers long before node B.
+  node_b.start_daemon();
+
+  EXPECT_EQ(read_text(7), "text-19");
+  clear_frame_filter();
+  finish_copy();
+}
+
 TEST_F(CopyLog, MakesTheLeaderKeepItsLogForTheSilentVoter) {
   write_texts_without_node_b();
   node_a.crash_daemon();

@@ -1,0 +1,14 @@
+# A copying voter kept handing over to one that could not lead
+
+**Found by** seed 560 of the simulator at `ba0519de`.
+
+**Symptom.** A volume with three running replicas answered no read for 10 s, and had an election about every second.
+
+**Cause.** The voter with the longest log had corrupt entries, and stepped down in each of its terms. The second voter lacked entries of the third, which was copying. That one was elected to
+[supply its log](../../docs/design/copy-log.md), but handed over at the first answer, which came from the corrupt voter. So the second voter never got the entries that it needed to be elected.
+
+**Fix.** A supplier hands over only from its next heartbeat on, and supplies both voters until then.
+
+**Cost.** A failover that needs a supplier takes up to 275 ms longer.
+
+**Test.** `CopyLog.SuppliesBothVotersIfTheLongerLogHasACorruptEntry`.
