@@ -450,6 +450,10 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Mapped stores kept an old modification time](bugs/store-kept-old-mtime.md)
 - [A stuck mount or job never ended](bugs/stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bugs/sudden-cap.md)
+- [Writers behind a sudden cap lost their attachments](bugs/capped-writers-lost-attachments.md)
+- [A cut during a handshake looked like a stalled daemon](bugs/cut-during-handshake.md)
+- [A wait for a read lease counted as a stalled leader](bugs/lease-wait-caused-handover.md)
+- [A copying voter kept handing over to one that could not lead](bugs/supplier-chose-corrupt-voter.md)
 - [A `sync` during the start of a mount deadlocked both](bugs/sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bugs/syncfs-and-umount-save-nothing.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bugs/syncfs-skipped-stores.md)

@@ -10,3 +10,5 @@ A link that closes after a second without a request does not reconnect. So the c
 **Fix.** Closing a link clears the count.
 
 **Test.** `SlowLinks.ResumeACopyWhoseConnectionClosesBeforeItsChunk`.
+
+Seed 711167 at `19119077`, in which a replica of the root group never finished its copy, had the same cause. With this fix alone on that commit, the run is the same until 4.7 s after the copy has stalled. The copy then ends, and the seed passes.

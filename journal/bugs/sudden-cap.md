@@ -43,7 +43,9 @@ The 4.5 s above were rejected because stepping down did three things at once: it
 The first two still happen after 3 s. The leader then answers no probe, and its heartbeats lack `kHasQuorum`. Only the third waits until the followers' own 3 s have passed, so an answer in that time ends the episode.
 The tests are `SaturatedLeader.*`. [simulator.md](../design/simulator.md) has the result of R7.
 
-## Writers behind the cap lose their attachments (open)
+## Writers behind the cap lose their attachments
+
+[A later entry](capped-writers-lost-attachments.md) has the fix.
 
 With 72 writers on the capped machine, `CappedLink` ended an attachment in 2 of 40 new seeds. Once clients had stopped connecting to followers in advance, it did so in 6 of 40, and on the test's own seed. In the traced runs, the writer's data
 connection was in TCP's backoff for most of the write's 8 s. Before it counted its link as saturated, it sent three probes of 9 KB for a path that drops large packets. For all writers that is several times the link's buffer.

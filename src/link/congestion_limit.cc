@@ -9,7 +9,7 @@ namespace ramvol {
 
 void CongestionLimit::record_arrival(std::uint64_t byte_count) {
   arrived_bytes_ += byte_count;
-  if (loss_time_ + tuning_.loss_memory < pong_time_) {
+  if (std::max(loss_time_, drop_time_) + tuning_.loss_memory < pong_time_) {
     floor_bytes_ = std::min(floor_bytes_ + byte_count, tuning_.max_floor_bytes);
   }
 }
@@ -66,6 +66,17 @@ void CongestionLimit::record_late_ping(Time now) {
   survey_time_ = now;
   arrived_bytes_ = 0;
   is_survey_due_ = limit_bytes_ > floor_bytes_ || floor_bytes_ < tuning_.max_floor_bytes;
+}
+
+// The lost pings of a process with one connection are seconds apart, so it would hand whole writes
+// to TCP for that long. This is no saturation: a path that drops only large packets looks the same.
+void CongestionLimit::record_dropped_payload(Time now) {
+  constexpr std::uint64_t kMaxBytesAfterDrop = 8 * kKiB;
+  if (survey_count_ > tuning_.survey_count) {  // No round trip has been in time since.
+    mark_rare_branch("link.drop_budget");
+    limit_bytes_ = floor_bytes_ = std::min(floor_bytes_, kMaxBytesAfterDrop);
+    drop_time_ = now;
+  }
 }
 
 // It takes only the first step, which leaves a healthy link usable.

@@ -48,6 +48,8 @@ class CongestionLimit {
   void record_lost_ping(std::size_t peer_count, Time now);
   // The loss may be that of another machine's link.
   void record_unattributed_loss(Time now);
+  // TCP is repeating a payload on a path that passes other packets.
+  void record_dropped_payload(Time now);
   // Returns whether to ping some other peers.
   bool take_survey_request() { return std::exchange(is_survey_due_, false); }
 
@@ -66,6 +68,7 @@ class CongestionLimit {
   Time onset_time_ = Time::min();  // Of the first shrink after onset_interval without one.
   Time loss_time_ = Time::min();
   Time previous_loss_time_ = Time::min();
+  Time drop_time_ = Time::min();  // Of the latest record_dropped_payload().
   Time pong_time_ = Time::min();
   Time retransmission_time_ = Time::min();  // Of the latest pong that TCP seems to have repeated.
   Time previous_retransmission_time_ = Time::min();

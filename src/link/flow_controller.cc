@@ -72,6 +72,10 @@ void FlowController::set_paused(ConnectionId connection_id, bool is_paused) {
 
 // Returns how many bytes may now be in flight.
 std::uint64_t FlowController::get_send_window(const Peer& peer) const {
+  // Further payloads would wait in TCP, which sends them whatever the budget is by then.
+  if (peer.output.is_silent && peer.output.get_in_flight_bytes() > 0) {
+    return 0;
+  }
   std::uint64_t limit = peer.received_status.credit_limit;
   if (!peer.is_local) {
     limit = std::min(limit, output_budget_.get_credit_limit(peer.output, limit_.get_bytes()));
@@ -303,11 +307,24 @@ bool FlowController::has_loss_evidence(const Peer& peer) const {
          runtime_.is_retransmitting(peer.connection_id);
 }
 
-void FlowController::record_lost_ping(const Peer& peer, Time now) {
+bool FlowController::attribute_loss(const Peer& peer, Time now) {
   const auto other_count = std::ranges::count_if(
       remote_peers_, [&](const Peer* other) { return other->machine_ip != peer.machine_ip; });
-  if (has_loss_evidence(peer) && (loss_attribution_.record_loss(peer.machine_ip, now) ||
-                                  other_count < tuning_.min_attribution_peer_count)) {
+  return loss_attribution_.record_loss(peer.machine_ip, now) ||
+         other_count < tuning_.min_attribution_peer_count;
+}
+
+void FlowController::record_dropped_payload(ConnectionId connection_id) {
+  const Time now = runtime_.get_time();
+  if (const Peer* peer = find_peer(connection_id); peer != nullptr && !peer->is_local &&
+                                                   !is_peer_saturated(connection_id) &&
+                                                   attribute_loss(*peer, now)) {
+    limit_.record_dropped_payload(now);
+  }
+}
+
+void FlowController::record_lost_ping(const Peer& peer, Time now) {
+  if (has_loss_evidence(peer) && attribute_loss(peer, now)) {
     limit_.record_lost_ping(remote_peers_.size(), now);
   } else {
     limit_.record_unattributed_loss(now);

@@ -51,6 +51,8 @@ class FlowController {
   void send_ping(ConnectionId connection_id) { send_flags(connection_id, FlowStatus::kIsPing); }
   // Sends a status with these flags in the next poll.
   void send_flags(ConnectionId connection_id, std::uint16_t flags);
+  // TCP is repeating a payload of the connection, although its path passes other packets.
+  void record_dropped_payload(ConnectionId connection_id);
   // Call it after the owners of payloads have run. Returns the time of the next call.
   Time poll(Time now);
 
@@ -148,6 +150,8 @@ class FlowController {
   void handle_status(Peer& peer, const FlowStatus& status);
   void handle_pong(Peer& peer);
   [[nodiscard]] bool has_loss_evidence(const Peer& peer) const;
+  // Records a loss on the path to `peer`. Returns whether it may be that of this machine's link.
+  bool attribute_loss(const Peer& peer, Time now);
   void record_lost_ping(const Peer& peer, Time now);
   void check_ping(Peer& peer, Time now);
   void ping_idle_grant_holders(Time now);

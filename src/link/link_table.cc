@@ -124,6 +124,12 @@ ConnectionId LinkTable::keep_connection(Incarnation node) {
   return find_connection(node);
 }
 
+void LinkTable::release_connection(Incarnation node) {
+  if (Link* link = find_link(node)) {
+    close_idle_link(*link);
+  }
+}
+
 bool LinkTable::is_transferring(Incarnation node) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
@@ -399,8 +405,11 @@ bool LinkTable::check_silence(Link& link) {
                                flow_.get_state(link.connection_id).in_flight_bytes > 0;
   const bool has_progress = (link.is_awaiting_frame || has_late_output) &&
                             runtime_.check_transfer_progress(link.connection_id);
-  link.is_output_moving =
-      has_late_output && has_progress && !runtime_.is_retransmitting(link.connection_id);
+  const bool has_lost_output = has_late_output && runtime_.is_retransmitting(link.connection_id);
+  link.is_output_moving = has_late_output && has_progress && !has_lost_output;
+  if (has_lost_output && (has_progress || link.has_control_answer) && is_client()) {
+    flow_.record_dropped_payload(link.connection_id);
+  }
   if (!link.is_awaiting_frame) {
     return false;
   }

@@ -81,6 +81,9 @@ class LinkTable final : public ConnectionHandler {
   // The same, but the link does not count as idle.
   ConnectionId keep_connection(Incarnation node);
 
+  // Closes the link until its next use, so that the node sends no more answers on it.
+  void release_connection(Incarnation node);
+
   // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
   [[nodiscard]] bool is_transferring(Incarnation node) const;
 

@@ -295,6 +295,9 @@ void Connection::dispatch_frames() {
         context_.credential.store_interim_credential(outbound_key_.value_or(Key{}), (*frame)->body);
       }
     } else if (*frame) {
+      if (!std::exchange(has_received_frame_, true) && is_outbound()) {
+        set_keepalive_time(socket_.get(), kKeepaliveTime);
+      }
       Epoll& epoll = select_epoll((*frame)->type);
       if (epoll_ != &epoll && !watch_socket(epoll)) {
         break;
@@ -491,6 +494,9 @@ void Connection::close_socket(CloseReason reason) {
   }
   if (socket_.is_valid()) {
     epoll_->remove_descriptor(socket_.get());
+    if (is_retransmitting()) {  // TCP would repeat its backlog for minutes, outside every budget.
+      disable_linger(socket_.get());
+    }
     if (refuses_descriptors_) {
       context_.socket_closer.close_socket(std::move(socket_));
     }

@@ -180,6 +180,7 @@ class Connection {
   bool has_unchecked_input_ = false;  // Of the handshake, since check_transfer_progress().
   std::optional<CloseReason> close_reason_;
   InputAge input_age_ = InputAge::kOlder;
+  bool has_received_frame_ = false;
   bool refuses_descriptors_ = false;
   bool is_marked_as_node_ = false;
   bool is_flush_scheduled_ = false;

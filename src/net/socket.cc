@@ -41,6 +41,9 @@ tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, b
     return tl::unexpected(errno);
   }
   configure_socket(descriptor.get(), family, is_peer_local);
+  if (!is_peer_local) {
+    set_keepalive_time(descriptor.get(), kInitialKeepaliveTime);
+  }
   if (connect(descriptor.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
     return tl::unexpected(errno);
   }
@@ -68,9 +71,18 @@ void configure_socket(int descriptor, int family, bool is_peer_local) {
   }
   // Frees an idle connection 60 s after its peer has lost power.
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_keepalive_time(descriptor, kKeepaliveTime);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+void set_keepalive_time(int descriptor, std::chrono::seconds idle_time) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time.count()));
+}
+
+void disable_linger(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 void enable_delayed_acks(int descriptor) {

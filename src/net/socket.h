@@ -16,6 +16,16 @@ tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, b
 // Sets the options of a connection. `family` is AF_UNIX, AF_INET or AF_INET6.
 void configure_socket(int descriptor, int family, bool is_peer_local);
 
+// The kernel probes the peer's kernel after each `idle_time` without a packet from it.
+void set_keepalive_time(int descriptor, std::chrono::seconds idle_time);
+inline constexpr std::chrono::seconds kKeepaliveTime = 30s;
+// Of an outbound connection until its first frame. It may have no unacknowledged byte that could
+// tell a path which has just broken from a busy daemon.
+inline constexpr std::chrono::seconds kInitialKeepaliveTime = 1s;
+
+// Makes close() discard the unacknowledged bytes, and reset the connection.
+void disable_linger(int descriptor);
+
 // Lasts until the next ACK that has waited for output in vain.
 void enable_delayed_acks(int descriptor);
 

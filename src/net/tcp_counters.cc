@@ -13,7 +13,8 @@ TcpCounters read_tcp_counters(int descriptor) {
   socklen_t length = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
   return {info.tcpi_bytes_received, info.tcpi_bytes_acked, info.tcpi_notsent_bytes > 0,
-          info.tcpi_state == kSynSentState, info.tcpi_ca_state >= TCP_CA_Recovery};
+          info.tcpi_state == kSynSentState,
+          info.tcpi_ca_state >= TCP_CA_Recovery || info.tcpi_probes > 0};
 }
 
 }  // namespace ramvol::net

@@ -27,7 +27,7 @@ def run_capped_link(case, seed):
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize(("case", "seed"), [(2, 5), (4, 106)], ids=["cap", "upgrade"])
+@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
 def test_capped_link_on_a_seed_that_once_failed(case, seed):
     run_capped_link(case, seed)
 
@@ -36,14 +36,7 @@ def test_capped_link_on_a_seed_that_once_failed(case, seed):
 @mark_known_issue("on about one seed in 200, a sudden cap of a link causes an election",
                   failure="count_elections()")
 def test_capped_link_on_a_failing_seed():
-    run_capped_link(case=2, seed=245)
-
-
-@pytest.mark.long_fault
-@mark_known_issue("a sudden cap of a link can end the attachment of a writer behind it",
-                  failure="error_counts.empty()")
-def test_writers_behind_a_suddenly_capped_link():
-    run_disabled_test("sim_test", "DISABLED_Writers/CappedLink.*")
+    run_capped_link(case=3, seed=245)
 
 
 @mark_known_issue("a series of short cuts can make a healthy link slow",
@@ -61,11 +54,6 @@ def test_large_write_with_the_minimal_budget():
                   failure="took 1")
 def test_write_beside_a_series_of_crashes():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
-
-
-@mark_known_issue("a read takes 3.7 s for an unknown reason", failure="took 3")
-def test_read_on_a_failing_seed():
-    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 711619)
 
 
 @mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast",

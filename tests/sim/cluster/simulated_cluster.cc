@@ -6,6 +6,15 @@
 #include "sim/check/history_checker.h"
 
 namespace ramvol::sim {
+namespace {
+
+// Gives every scenario another execution, which shows whether it passes only by chance.
+std::uint64_t get_seed_offset() {
+  const char* value = std::getenv("RAMVOL_SIM_SEED_OFFSET");
+  return value != nullptr ? std::stoull(value) : 0;
+}
+
+}  // namespace
 
 TraceLevel get_default_trace_level() {
   const char* value = std::getenv("RAMVOL_SIM_TRACE");
@@ -17,7 +26,7 @@ TraceLevel get_default_trace_level() {
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),
-      random_(options.seed),
+      random_(options.seed + get_seed_offset()),
       scheduler_(options.trace_level),
       network_(scheduler_, random_.create_child(), options.network) {
   network_.set_frame_observer(std::bind_front(&ReplicaChecker::check_frame, &replica_checker_));

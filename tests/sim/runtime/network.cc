@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRetransmissionTimeout = 200ms;
 constexpr Duration kMaxRetransmissionTimeout = 120s;
+constexpr Duration kInitialKeepaliveTime = 1s;  // See net/socket.h.
 constexpr std::size_t kShortFrameBytes = 1500;
 
 bool is_replica_frame(FrameType type) {
@@ -190,7 +191,11 @@ bool Network::is_transferring(const Socket& socket) const {
 }
 
 bool Network::is_retransmitting(const Socket& socket) const {
-  return socket.congestion.is_retransmission_pending ||
+  const Host& peer_host = *socket.peer->host;
+  const bool has_lost_keepalive =
+      scheduler_.get_time() >= socket.keepalive_time &&
+      (!is_reachable(*socket.host, peer_host) || !is_reachable(peer_host, *socket.host));
+  return has_lost_keepalive || socket.congestion.is_retransmission_pending ||
          (!socket.sent_packets.empty() && !can_deliver_packet(socket)) ||
          (socket.has_lost_acknowledgement && !is_reachable(*socket.peer->host, *socket.host));
 }
@@ -198,6 +203,9 @@ bool Network::is_retransmitting(const Socket& socket) const {
 Packet Network::read_packet(Socket& socket) {
   Packet packet = std::move(socket.received_packets.front());
   socket.received_packets.pop_front();
+  if (packet.kind == Packet::Kind::kFrame) {
+    socket.keepalive_time = SimulatedTime::max();
+  }
   Socket& sender = *socket.peer;
   sender.unread_bytes -= packet.content.size();
   if (!sender.queued_packets.empty()) {
@@ -210,6 +218,10 @@ void Network::close_socket(const std::shared_ptr<Socket>& socket) {
   socket->is_closed = true;
   socket->queued_packets.clear();
   socket->received_packets.clear();
+  if (socket->congestion.is_retransmission_pending && !socket->has_sent_close) {  // A reset.
+    socket->unsent_packets.clear();
+    socket->congestion.front_offset = 0;
+  }
   if (socket->peer->boot_count != 0 &&
       !is_shut_down_) {  // Otherwise the peer has not seen the connection.
     send_close(socket, CloseReason::kBroken);
@@ -268,6 +280,7 @@ void Network::deliver_connect(const std::shared_ptr<Socket>& socket,
     return;
   }
   socket->has_reached_listener = acceptor->has_reached_listener = true;
+  socket->keepalive_time = scheduler_.get_time() + kInitialKeepaliveTime;
   destination.backlog_.push_back(acceptor);
   if (destination.process_ != nullptr) {
     destination.process_->request_poll();

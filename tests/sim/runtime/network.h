@@ -89,6 +89,8 @@ struct Socket {
   bool is_closed = false;
   bool has_sent_close = false;
   bool has_lost_acknowledgement = false;  // Of the packet that was delivered last.
+  // From when its kernel probes the path. Only an outbound socket that awaits its first frame does.
+  SimulatedTime keepalive_time = SimulatedTime::max();
 
   std::deque<Packet> queued_packets;  // In the sending process, so lost if that crashes.
   std::size_t queued_bytes = 0;

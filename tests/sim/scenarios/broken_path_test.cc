@@ -67,6 +67,21 @@ TEST_P(BrokenPath, BetweenClientAndLeaderLetsATokenHolderAttach) {
   write_and_read(attach_client(client, /*is_writer=*/true), reader);
 }
 
+// The client has no unacknowledged byte by then, so the leader looks like a busy daemon.
+TEST_P(BrokenPath, BetweenClientAndLeaderIsBypassedIfItBreaksInTheHandshake) {
+  ASSERT_OK(writer.release_attachment());
+  SimulatedClient& client = cluster.add_client();
+  network.set_latency(1ms);
+  network.set_connect_observer([&](const Host& source, const Host& destination) {
+    if (&source == &client && &destination == &node_a) {
+      cluster.get_scheduler().schedule_after(1500us, [&] { cut_path(client, node_a); });
+    }
+  });
+
+  EXPECT_OK(client.start_attach(volume_id, true).wait_for_result(kMaxBrokenPathStall));
+  network.set_connect_observer({});
+}
+
 TEST_P(BrokenPath, BetweenClientAndLeaderKeepsATokenReadOnly) {
   ASSERT_OK(writer.release_attachment());
   SimulatedClient& client = cluster.add_client(

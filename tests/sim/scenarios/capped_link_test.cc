@@ -199,12 +199,10 @@ TEST_P(CappedLink, CausesNoElectionExpiryOrError) {
 INSTANTIATE_TEST_SUITE_P(Roles, CappedLink,
                          testing::Values(CappedLinkParameters{CappedRole::kLeaders, true},
                                          CappedLinkParameters{CappedRole::kFollowers, true},
+                                         CappedLinkParameters{CappedRole::kWriters, false},
                                          CappedLinkParameters{CappedRole::kReaders, false},
                                          CappedLinkParameters{CappedRole::kAll, false},
                                          CappedLinkParameters{CappedRole::kAll, true}));
-// This is a known issue: on about one seed in 20, as on this one, a writer's attachment ends.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Writers, CappedLink,
-                         testing::Values(CappedLinkParameters{CappedRole::kWriters, false}));
 
 // The parameter is the feature level.
 class MinimalBudget : public testing::TestWithParam<std::uint32_t> {};
