@@ -11,4 +11,4 @@
 
 **Cost.** Two system calls for each outbound connection, and two packets in each second in which it waits.
 
-**Test.** `BrokenPath.BetweenClientAndLeaderIsBypassedIfItBreaksInTheHandshake`.
+**Tests.** `BrokenPath.BetweenClientAndLeaderIsBypassedIfItBreaksInTheHandshake`, and `FilteredConnection.*` for the real kernel.

@@ -41,7 +41,7 @@ tl::expected<FileDescriptor, int> connect_socket(const SocketAddress& address, b
     return tl::unexpected(errno);
   }
   configure_socket(descriptor.get(), family, is_peer_local);
-  if (!is_peer_local) {
+  if (family != AF_UNIX) {
     set_keepalive_time(descriptor.get(), kInitialKeepaliveTime);
   }
   if (connect(descriptor.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {

@@ -1,5 +1,6 @@
 // Delivery, authentication and closing, over each kind of transport.
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -130,6 +131,57 @@ TEST(TcpConnection, RepeatsALostSynWithANewSocket) {
   server.loop->set_accept_handler(server);
   ASSERT_TRUE(run_until({&client, &server}, [&] { return !server.frames.empty(); }));
   EXPECT_EQ(server.frames.front().body, "second");
+}
+
+// The other end is a bare socket, whose filter stands for a broken path.
+class FilteredConnection : public testing::Test {
+ protected:
+  // Drops the incoming segments that have at least `min_bytes`, with their TCP header.
+  void drop_segments(std::uint32_t min_bytes) const {
+    std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                     BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, min_bytes, 0, 1),
+                                     BPF_STMT(BPF_RET | BPF_K, 0),
+                                     BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)}};
+    const sock_fprog program{code.size(), code.data()};
+    ASSERT_EQ(setsockopt(peer.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+  }
+
+  static FileDescriptor accept_connection(const FileDescriptor& listener) {
+    pollfd readiness{.fd = listener.get(), .events = POLLIN};
+    EXPECT_EQ(poll(&readiness, 1, 10'000), 1);
+    return FileDescriptor(accept(listener.get(), nullptr, nullptr));
+  }
+
+  [[nodiscard]] bool has_peer_events(short events) const {
+    pollfd readiness{.fd = peer.get(), .events = events};
+    return poll(&readiness, 1, 0) == 1;
+  }
+
+  [[nodiscard]] bool wait_for_retransmission() {
+    return run_until({&client}, [&] { return client.loop->is_retransmitting(connection_id); }, 10s);
+  }
+
+  FileDescriptor listener = bind_tcp_listener(resolve_address("127.0.0.1:0").value()).value();
+  Endpoint client{{.credential = {.key = generate_key()}}};
+  ConnectionId connection_id = client.connect(get_bound_address(listener.get()).value());
+  FileDescriptor peer = accept_connection(listener);
+};
+
+TEST_F(FilteredConnection, ShowsACutAfterItsFirstBytesWereAcknowledged) {
+  ASSERT_TRUE(run_until({&client}, [&] { return has_peer_events(POLLIN); }));
+  drop_segments(0);
+
+  EXPECT_TRUE(wait_for_retransmission());
+}
+
+// A FIN would wait behind the dropped bytes.
+TEST_F(FilteredConnection, IsResetIfItClosesDuringARetransmission) {
+  drop_segments(61);
+  ASSERT_TRUE(wait_for_retransmission());
+
+  client.loop->close(connection_id);
+
+  EXPECT_TRUE(run_until({&client}, [&] { return has_peer_events(POLLRDHUP); }, 10s));
 }
 
 TEST_P(ConnectionTest, DeliversFramesSentBeforeHandshakeAndReplies) {
