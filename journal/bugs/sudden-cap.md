@@ -64,7 +64,9 @@ The seed fails with the chosen one, and `test_writers_behind_a_suddenly_capped_l
 
 Not tried: resetting a connection that a link abandons. In the traces, a closed connection still delivered writes of up to 512 KiB four seconds later, outside every budget.
 
-## An upgrade waits beside a capped link (open)
+## An upgrade waits beside a capped link
+
+[A later entry](upgrade-waited-for-capped-follower.md) has the fix.
 
 Of four upgrade runs with 50 real nodes, one had not ended after 90 s. Another waited with the reason that a volume needed the node for its quorum, while followers on the capped machine were behind. That is the documented rule.
 Restarting such a node would leave the volume to a copying replica if the new daemon failed, so the rule was kept.

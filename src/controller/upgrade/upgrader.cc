@@ -16,6 +16,8 @@ namespace ramvol {
 namespace {
 
 constexpr std::size_t kMaxFailureLength = 1024;
+// A voter behind a full link copies for as long as that link is full.
+constexpr Duration kMaxCopyWaitTime = 10s;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ Result<void> Upgrader::start_upgrade(const control::StartUpgradeRequest& request
   record.set_state(control::UPGRADE_RUNNING);
   state_.set_upgrade(std::move(record));
   has_started_trial_ = false;
+  wait_time_ = {};
   wait_reason_.clear();
   schedule_step();
   return {};
@@ -220,6 +223,7 @@ void Upgrader::run_step() {
       }
     }
   }
+  wait_time_ += wait_reason_.empty() ? Duration::zero() : ControlTuning::kUpgradeStepInterval;
 }
 
 std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
@@ -243,10 +247,22 @@ std::optional<std::string> Upgrader::find_wait_reason(const Node& node) const {
       continue;
     }
     const PlacedReplica* leader = volume.find_leader();
-    if (leader == nullptr || !volume.has_quorum([&](const PlacedReplica& replica) {
-          return replica.node != &node && replica.is_reachable() && !is_restarting(*replica.node) &&
-                 is_current(*leader, replica);
-        })) {
+    const auto stays_up = [&](const PlacedReplica& replica) {
+      return replica.node != &node && replica.is_reachable() && !is_restarting(*replica.node);
+    };
+    const auto stays_current = [&](const PlacedReplica& replica) {
+      return stays_up(replica) && is_current(*leader, replica);
+    };
+    // Should the daemon not return, one current voter of three commits with another's copy log.
+    const auto can_use_copy_log = [&] {
+      return wait_time_ >= kMaxCopyWaitTime && !is_root_volume(volume_id) &&
+             volume.replicas.size() == kReplicaCount &&
+             std::ranges::any_of(volume.replicas, stays_current) &&
+             volume.has_quorum([&](const PlacedReplica& replica) {
+               return stays_up(replica) && is_responsive(*leader, replica);
+             });
+    };
+    if (leader == nullptr || !(volume.has_quorum(stays_current) || can_use_copy_log())) {
       return fmt::format("volume={} needs node={} for its quorum", volume.get_name(),
                          node.get_name());
     }

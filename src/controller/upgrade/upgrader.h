@@ -56,6 +56,7 @@ class Upgrader {
   bool has_started_trial_ = false;
   std::size_t candidate_cursor_ = 0;
   std::string wait_reason_;
+  Duration wait_time_{};  // For which this upgrade has had a wait_reason_, under this leader.
 };
 
 }  // namespace ramvol

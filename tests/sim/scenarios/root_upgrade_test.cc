@@ -3,6 +3,8 @@
 
 #include "sim/runtime/log_listener.h"
 #include "sim/scenarios/root_scenario.h"
+#include "wire/frame_type.h"
+#include "wire/peer_messages.h"
 
 namespace ramvol::sim {
 namespace {
@@ -82,6 +84,35 @@ TEST(RootUpgrade, NeverTakesAQuorumAwayAtAnUnlimitedRate) {
     return count_restarts(cluster) == 15 || testing::Test::HasFailure();
   }));
   EXPECT_EQ(wait_for_upgrade(scenario).state(), control::UPGRADE_DONE);
+}
+
+TEST(RootUpgrade, WaitsOnlyForAWhileForAVoterThatKeepsCopying) {
+  RootScenario scenario({.node_count = 6, .tuning = {.max_retained_pages = 8}});
+  SimulatedCluster& cluster = scenario.cluster;
+  const VolumeId volume_id = scenario.create_volume("volume", kMiB).value().volume_id;
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  const std::vector<SimulatedNode*> voters = scenario.get_voters(volume_id);
+  cluster.get_network().set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    const bool is_dropped = frame.type == FrameType::kCopyRequest &&
+                            load_record<CopyRequest>(frame.body).volume_id == volume_id;
+    return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  voters[2]->stop_daemon();
+  ASSERT_OK(writer.write_bytes(0, std::string(kMiB, 'x')));
+  cluster.advance_time(4s);
+  voters[2]->start_daemon();
+  cluster.advance_time(2s);
+  ASSERT_FALSE(voters[2]->get_status(volume_id)->is_complete);
+
+  ASSERT_OK(scenario.call_root(&RootClient::start_upgrade, kNewDaemonPath, 10.0));
+
+  EXPECT_EQ(wait_for_upgrade(scenario, 8s).state(), control::UPGRADE_RUNNING);
+  EXPECT_EQ(voters[0]->get_crash_count() + voters[1]->get_crash_count(), 0);
+  EXPECT_EQ(wait_for_upgrade(scenario, 10s).state(), control::UPGRADE_DONE);
+  EXPECT_FALSE(voters[2]->get_status(volume_id)->is_complete);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+  cluster.get_network().set_frame_filter({});
+  EXPECT_OK(writer.write_bytes(0, "next"));
 }
 
 TEST_F(RootTest, AnUpgradeWaitsForTheRebuildOfADegradedVolume) {
