@@ -51,6 +51,7 @@ void PeerClient::handle_link_frame(Incarnation node, const Frame& frame) {
     const Duration latency = clock_.get_elapsed() - entry.mapped().start_time;
     mean_latency_ += (latency - mean_latency_) / kAveragedAnswerCount;
     answer_time_ = clock_.get_elapsed();
+    transfer_time_ = frame.payload.empty() ? transfer_time_ : answer_time_;
     --open_request_count_;
     entry.mapped().callback({*response, trailer, frame.payload});
   }
@@ -75,9 +76,24 @@ Duration PeerClient::estimate_link_time() const {
   return node_cache_tuning::kRoundTripsPerFetch * flow_.get_excess_delay();
 }
 
-bool PeerClient::is_delayed_by_own_link() const {
+bool PeerClient::is_delayed_by_own_link() const { return is_link_full() || has_long_queue(); }
+
+bool PeerClient::has_long_queue() const {
   return clock_.get_elapsed() - answer_time_ < node_cache_tuning::kCongestedSilenceTimeout &&
          estimate_link_time() >= node_cache_tuning::kSilenceTimeout;
+}
+
+bool PeerClient::is_link_full() const {
+  return clock_.get_elapsed() - node_cache_tuning::kCongestedSilenceTimeout <
+         std::min(transfer_time_, congestion_time_);
+}
+
+// A chunk can take seconds, and the node's notices wait behind it.
+void PeerClient::detect_transfer(Peer& peer) {
+  links_.acquire_connection(peer.member);  // The link then watches for parts of a frame.
+  if (links_.is_backlog_moving(peer.member.incarnation, node_cache_tuning::kSilenceTimeout)) {
+    peer.contact_time = transfer_time_ = clock_.get_elapsed();
+  }
 }
 
 bool PeerClient::is_late(const Peer& peer) const {
@@ -87,18 +103,29 @@ bool PeerClient::is_late(const Peer& peer) const {
   const Duration slow_time =
       std::max(tuning::kSlowTimePerTier * (get_value(oldest.request.tier) + 1),
                tuning::kSlowLatencyFactor * mean_latency_);
-  const Duration silence_timeout =
-      flow_.is_congested() ? tuning::kCongestedSilenceTimeout : tuning::kSilenceTimeout;
+  const Duration silence_timeout = is_link_full()         ? tuning::kFullLinkSilenceTimeout
+                                   : flow_.is_congested() ? tuning::kCongestedSilenceTimeout
+                                                          : tuning::kSilenceTimeout;
   // Every other source is behind the same link.
   const Duration link_time = estimate_link_time();
-  return (now - oldest.start_time > slow_time + link_time && !is_delayed_by_own_link()) ||
+  // One slow path can look like a full link, and an owner has substitutes.
+  const bool may_be_slow =
+      has_long_queue() || (is_link_full() && oldest.request.tier == CacheTier::kReplica);
+  return (now - oldest.start_time > slow_time + link_time && !may_be_slow) ||
          now - peer.contact_time > silence_timeout + link_time;
 }
 
 // A callback may add a peer, which leaves the iterators of a std::map valid.
 void PeerClient::check_timeouts() {
+  if (flow_.is_congested() || flow_.was_lossy()) {
+    congestion_time_ = clock_.get_elapsed();
+  }
   for (auto& [node, peer] : peers_) {
-    if (!peer.requests.empty() && is_late(peer)) {
+    if (peer.requests.empty()) {
+      continue;
+    }
+    detect_transfer(peer);
+    if (is_late(peer)) {
       bypass_peer(peer);
     }
   }
@@ -112,7 +139,11 @@ void PeerClient::bypass_peer(Peer& peer) {
   ++counters_.bypass_count;
   peer.bypass_end_time = clock_.get_elapsed() + node_cache_tuning::kBypassDuration;
   open_request_count_ -= peer.requests.size();
-  for (const auto& [request_id, open_request] : std::exchange(peer.requests, {})) {
+  const auto requests = std::exchange(peer.requests, {});
+  if (is_link_full()) {  // Its answers would take that link from the next source.
+    links_.release_connection(peer.member.incarnation);
+  }
+  for (const auto& [request_id, open_request] : requests) {
     open_request.callback(
         {.response = {.verdict = CacheVerdict::kUnavailable}, .is_bypassed = true});
   }

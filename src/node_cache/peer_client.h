@@ -78,6 +78,11 @@ class PeerClient final : private LinkListener {
 
   void transmit_request(const Peer& peer, const OpenRequest& open_request);
   [[nodiscard]] Duration estimate_link_time() const;
+  // Returns whether answers arrive, while this machine's link delays all packets.
+  [[nodiscard]] bool has_long_queue() const;
+  // Returns whether payloads arrive, while this machine's link drops packets.
+  [[nodiscard]] bool is_link_full() const;
+  void detect_transfer(Peer& peer);
   [[nodiscard]] bool is_late(const Peer& peer) const;
   void bypass_peer(Peer& peer);
 
@@ -89,8 +94,10 @@ class PeerClient final : private LinkListener {
   std::map<Incarnation, Peer> peers_;  // Those that have open requests or are bypassed.
   std::uint64_t last_request_id_ = 0;
   std::size_t open_request_count_ = 0;
-  Duration mean_latency_{};  // A moving average over the answers of all nodes.
-  Duration answer_time_{};   // Of the latest answer.
+  Duration mean_latency_{};                     // A moving average over the answers of all nodes.
+  Duration answer_time_{};                      // Of the latest answer.
+  Duration transfer_time_ = Duration::min();    // When payload bytes last arrived from any node.
+  Duration congestion_time_ = Duration::min();  // When this machine's link last seemed congested.
 };
 
 }  // namespace ramvol

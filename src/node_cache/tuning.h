@@ -29,8 +29,11 @@ inline constexpr Duration kTickInterval = 50ms;
 // A node that has open requests, and has sent nothing for this long, is bypassed.
 inline constexpr Duration kSilenceTimeout = 500ms;
 inline constexpr Duration kCongestedSilenceTimeout = 2s;  // While this machine's link is full.
-// So is one whose oldest request has waited this long for each tier from its own down, and also
-// kSlowLatencyFactor times the mean of all answers. If all nodes are slow, a bypass only adds load.
+// TCP can stall one connection for this long, while others keep a link that drops packets busy.
+inline constexpr Duration kFullLinkSilenceTimeout = 4s;
+// A node is also bypassed if its oldest request has waited this long for each tier from its own
+// down, and kSlowLatencyFactor times the mean of all answers. If all nodes are slow, a bypass only
+// adds load.
 inline constexpr Duration kSlowTimePerTier = 1s;
 inline constexpr int kSlowLatencyFactor = 4;
 // Both timeouts grow by this many round trips of the node's own link: the handshakes of TCP, TLS

@@ -176,6 +176,23 @@ TEST_F(NodeCaches, FailAReadWithinTheBoundIfNoReplicaAnswers) {
   std::ranges::for_each(replicas, &Host::resume_host);
 }
 
+TEST_F(NodeCaches, FetchEachChunkAboutOnceOverAFullLink) {
+  std::deque<MachineLink> links;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.machine_link = &links.emplace_back();
+  }
+  SimulatedNode& node = *other_nodes[0];
+  node.machine_link->set_rate(100e3);
+  plan.reads = {{{1, 0, 1 * kMiB}}};
+  SimulatedClient& client = add_local_client(node, red);
+  client.machine_link = node.machine_link;
+  jobs.emplace_back(client, std::make_shared<ReadPlan>(plan));
+
+  EXPECT_TRUE(wait_for_jobs(30s));
+  EXPECT_EQ(sum_direct_read_bytes(), 0);
+  EXPECT_LE(sum_counter(&NodeCacheCounters::peer_bytes), 2 * kMiB);
+}
+
 TEST_F(NodeCaches, GiveEachTenantAnEqualShareOfALink) {
   const Caller blue = create_tenant("blue");
   ReadPlan blue_plan = create_sealed_volume(blue, "other", list_default_extents());
