@@ -32,8 +32,9 @@ class RootBacklog : public testing::Test, protected RootScenario {
 
   // Starts a creation of which the leader reads nothing for 12 s.
   PendingResult<VolumeRoute> create_behind_backlog() {
-    SimulatedClient& job = cluster.add_client();
-    const Host& leader = cluster.get_leader(get_root_id());
+    const SimulatedNode& leader = cluster.get_leader(get_root_id());
+    // On any other machine, the job would choose a random node as its gateway.
+    SimulatedClient& job = cluster.add_client({.colocated_node = &leader});
     network.set_frame_filter([&](const Host& source, const Host& destination, const Frame&) {
       const bool is_held = &source == &job && &destination == &leader;
       if (&source == &job) {
