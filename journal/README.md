@@ -451,6 +451,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A stuck mount or job never ended](bugs/stuck-mount.md)
 - [A capped link let attachments lapse, also on other machines](bugs/sudden-cap.md)
 - [Writers behind a sudden cap lost their attachments](bugs/capped-writers-lost-attachments.md)
+- [An upgrade never ended beside a capped link](bugs/upgrade-waited-for-capped-follower.md)
+- [A leader behind a faulty link stayed for its readers](bugs/faulty-leader-stayed-for-readers.md)
+- [A read of a sealed volume failed on a very slow link](bugs/sealed-read-on-slow-link.md)
 - [A cut during a handshake looked like a stalled daemon](bugs/cut-during-handshake.md)
 - [A wait for a read lease counted as a stalled leader](bugs/lease-wait-caused-handover.md)
 - [A copying voter kept handing over to one that could not lead](bugs/supplier-chose-corrupt-voter.md)

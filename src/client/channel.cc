@@ -51,7 +51,7 @@ bool Channel::send_calls(Time now) {
     lose_target();
   }
   Call* oldest_call = calls_.find_call(calls_.get_first_id());
-  target_.send_due_probes(oldest_call != nullptr && get_lane(*oldest_call) == Lane::kWrite
+  target_.send_due_probes(oldest_call != nullptr && get_lane(*oldest_call) != Lane::kControl
                               ? clock_.get_wait_time(*oldest_call, dispatcher_.get_running_time())
                               : Duration::zero());
   const Member* target = target_.find_usable_target();

@@ -50,9 +50,9 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
 }
 
 void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
-                               std::uint64_t attempt, Duration write_wait_time) const {
+                               std::uint64_t attempt, Duration transfer_wait_time) const {
   send_call(connection_id, member, kProbeCallId, attempt,
-            {.request = {.argument = static_cast<std::uint64_t>(write_wait_time.count()),
+            {.request = {.argument = static_cast<std::uint64_t>(transfer_wait_time.count()),
                          .type = RequestType::kProbe}});
 }
 

@@ -72,7 +72,7 @@ class Leader {
   void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
   void record_writer(ConnectionId connection_id) { transfer_.record_writer(connection_id); }
 
-  void record_waiting_write(Duration wait_time) { stall_detector_.record_waiting_write(wait_time); }
+  void record_waiting_call(Duration wait_time) { stall_detector_.record_waiting_call(wait_time); }
 
   void handle_append_response(const RaftMessage& message);
   void handle_renewal_response(const RaftMessage& message);

@@ -104,7 +104,9 @@ void LeadershipTransfer::transfer_if_slow(bool has_overdue_write) {
     return;
   }
   // The writes of this machine would still cross its link, and then come back to this replica.
-  if (context.delay_meter.get_tick_delay() < std::max(kMinSlowNodeDelay, delay / 2) &&
+  // Live readers need the leader too, and may be anywhere.
+  if (state_.store.sessions.get_records().empty() &&
+      context.delay_meter.get_tick_delay() < std::max(kMinSlowNodeDelay, delay / 2) &&
       context.flow.get_state(writer_connection_id_).is_local) {
     return;
   }

@@ -20,7 +20,7 @@ constexpr std::uint64_t kMinPromptPongCount = 3;
 
 }  // namespace
 
-void StallDetector::record_waiting_write(Duration wait_time) {
+void StallDetector::record_waiting_call(Duration wait_time) {
   const Duration now = state_.context.get_running_time();
   if (wait_time >= kMinMeasuredWaitTime) {
     client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now,

@@ -1,9 +1,9 @@
 // Detects a leader whose heartbeats pass, but whose writes do not, by a fault of its own node.
 //
-// A write must have waited for seconds, in the log or on its way from the client, and the node must
-// show a cause: its daemon keeps restarting, or it loses packets to or from every other voter
-// while its link carries almost nothing and has no queue. A link that is merely full has one, also
-// if other processes fill it.
+// A write must have waited for seconds, in the log or on its way from the client, or a read for its
+// answer. And the node must show a cause: its daemon keeps restarting, or it loses packets to or
+// from every other voter while its link carries almost nothing and has no queue. A link that is
+// merely full has one, also if other processes fill it.
 #pragma once
 
 #include <optional>
@@ -18,8 +18,8 @@ class StallDetector {
   StallDetector(const RaftState& state, const ReplicatorSet& replicators)
       : state_(state), replicators_(replicators) {}
 
-  // A client's oldest write has had no verdict for `wait_time`.
-  void record_waiting_write(Duration wait_time);
+  // A client's oldest read or write has had no verdict for `wait_time`.
+  void record_waiting_call(Duration wait_time);
   // Returns whether check_stall() must run at every tick.
   [[nodiscard]] bool is_active() const { return client_wait_ || measurement_; }
   // Returns whether another voter should lead.

@@ -11,7 +11,7 @@ namespace ramvol {
 
 enum class RequestType : std::uint8_t {
   // Asks whether the replica leads. Any replica answers. Argument: the Duration for which the
-  // client's oldest write has waited, or 0.
+  // client's oldest read or write has waited, or 0.
   kProbe = 0,
   // Followed by the Extents. Argument: with kIsConditional, the "unchanged since" index. The
   // response has one CRC32C for each piece, and the data as its payload.

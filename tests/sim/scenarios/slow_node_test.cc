@@ -1,5 +1,6 @@
 // One node is much slower than the others, or all are slow: who leads, and who gets new replicas.
 #include "sim/cluster/handovers.h"
+#include "sim/cluster/registered_reader.h"
 #include "sim/runtime/rare_branches.h"
 #include "sim/scenarios/group_scenario.h"
 #include "sim/scenarios/root_scenario.h"
@@ -136,13 +137,14 @@ TEST_F(GroupTest, TakesOverATransferThatItsSuccessorCannotWin) {
   EXPECT_EQ(read_text(4), "data");
 }
 
-// The parameter is whether the writer is on the leader's machine.
-class DelayedLink : public testing::TestWithParam<bool> {};
+// The parameters are whether the writer is on the leader's machine, and whether there is a reader.
+class DelayedLink : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
-INSTANTIATE_TEST_SUITE_P(IsWriterLocal, DelayedLink, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Clients, DelayedLink, testing::Combine(testing::Bool(), testing::Bool()));
 
 // Another process keeps 100 ms of packets in the buffer of the leader's link.
-TEST_P(DelayedLink, CausesAHandoverUnlessTheWriterIsBehindIt) {
+TEST_P(DelayedLink, CausesAHandoverUnlessItsOnlyClientIsBehindIt) {
+  const auto [is_writer_local, has_reader] = GetParam();
   std::array<MachineLink, 4> links;
   SimulatedCluster cluster({});
   for (std::size_t index = 0; index < 3; ++index) {
@@ -150,10 +152,13 @@ TEST_P(DelayedLink, CausesAHandoverUnlessTheWriterIsBehindIt) {
   }
   const VolumeId volume_id = cluster.create_volume().value();
   SimulatedClient& client = cluster.add_client({});
-  client.machine_link = &links[GetParam() ? 0 : 3];
+  client.machine_link = &links[is_writer_local ? 0 : 3];
   const Attachment writer = client.start_attach(volume_id, true).wait_for_result().value();
   cluster.get_node(0).crash_daemon();  // Its successor learns of the idle writer from a renewal.
   cluster.advance_time(1s);
+  if (has_reader) {
+    RegisteredReader(cluster.attach_reader(volume_id).value(), /*stream_id=*/1).renew_lease();
+  }
   LinkQueue& uplink = links[0].uplink;
   uplink.buffer_time = 1s;
 
@@ -164,7 +169,7 @@ TEST_P(DelayedLink, CausesAHandoverUnlessTheWriterIsBehindIt) {
     cluster.advance_time(10ms);
   }
 
-  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{GetParam() ? 1U : 2U});
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{is_writer_local && !has_reader ? 1U : 2U});
   EXPECT_OK(writer.write_bytes(0, "next"));
 }
 

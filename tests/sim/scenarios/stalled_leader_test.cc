@@ -39,6 +39,18 @@ TEST_F(PartialFault, ALeaderThatCannotSendLargePacketsIsReplaced) {
   write_and_read(kPageSize, 5s);
 }
 
+TEST_F(PartialFault, ALeaderThatCannotSendLargePacketsIsReplacedForARead) {
+  const std::string data(kPageSize, 'a');
+  ASSERT_OK(writer.write_bytes(0, data));
+  cluster.advance_time(1s);
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    network.block_large_packets(node_a, node);
+  }
+  network.block_large_packets(node_a, writer.get_client());
+
+  EXPECT_EQ(writer.start_read(0, data.size()).wait_for_result(5s), data);
+}
+
 TEST_F(PartialFault, ALeaderThatCannotReceiveLargePacketsIsReplaced) {
   for (const SimulatedNode& node : cluster.get_nodes()) {
     network.block_large_packets(node, node_a);
