@@ -495,6 +495,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`volume verify` reported a replica that it had just repaired](bugs/verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bugs/volume-ids-repeat-in-a-new-cluster.md)
 - [A voter that was lost during a drain was not replaced](bugs/voter-lost-during-drain.md)
+- [The ttl of a lost volume deleted its last replica](bugs/ttl-deleted-last-replica.md)
 - [A swap of voters lost a volume with two live voters](bugs/voter-swap.md)
 - [`--wait` failed without a fault](bugs/wait-fails-without-fault.md)
 - [A client's exit caused a false warning](bugs/warning-for-an-exited-client.md)

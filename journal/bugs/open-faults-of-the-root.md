@@ -11,14 +11,6 @@ B and C have exactly the same logs in both histories, so no rule can resume the 
 
 The test is `test_volume_survives_two_losses_during_a_swap`.
 
-## The ttl of a lost volume deletes its last replica
-
-Attempt: a minimum retention of an hour for lost volumes that are not a job's private ones. That keeps the replica, and failed four scenarios of the promise that a ttl also ends a lost volume, such as `RootTest.TheTtlOfALostVolumeEndsAndFreesItsName`.
-
-The name and the quota then stay taken, so every retry of a job with that volume fails with `lost` for that hour, unless an operator acts. A ttl says that the data may be deleted that long after its last use, and it already restarts at the loss. The attempt was undone. A salvage or `volume update --ttl 0s` keeps the volume.
-
-The test is `test_ttl_keeps_the_last_replica_of_a_lost_volume`.
-
 ## Two roots after `recover-root`
 
 | Case | Result |

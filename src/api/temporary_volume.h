@@ -3,16 +3,10 @@
 #pragma once
 
 #include "base/error.h"
+#include "wire/temporary_marker.h"
 #include "wire/volume_route.h"
 
 namespace ramvol {
-
-// After a kill, the attachment lapses and this passes within 30 s. It also leaves time to attach
-// after the creation, and to publish after the seal, across a failover.
-//
-// The odd nanosecond distinguishes it from a ttl that a user chose. So the mark is stored and
-// recovered wherever the ttl is, and `volume update --ttl` removes both at once.
-inline constexpr Duration kTemporaryVolumeTtl = 15s + 1ns;
 
 // Between the lookups of a writer that waits for the deletion of a temporary volume.
 inline constexpr Duration kVolumeLookupInterval = 250ms;

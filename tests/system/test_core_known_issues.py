@@ -96,11 +96,6 @@ def test_volume_survives_two_losses_during_a_swap():
     run_disabled_test("sim_test", "VoterSwap.DISABLED_SurvivesTheLossOfTheLeaderAndTheNewReplica")
 
 
-@mark_known_issue("a ttl deletes the last replica of a lost volume", failure="has_last_replica")
-def test_ttl_keeps_the_last_replica_of_a_lost_volume():
-    run_disabled_test("sim_test", "RootTest.DISABLED_TheTtlOfALostVolumeKeepsItsLastReplica")
-
-
 @mark_known_issue("a node that reaches no other one accepts a revoked token",
                   failure="is_accepted_by(red, isolated_node)")
 def test_isolated_node_refuses_a_revoked_token():

@@ -7,6 +7,8 @@
 #include "control/encoding.h"
 #include "control/limits.h"
 #include "wire/replacement_marker.h"
+#include "wire/salvage_marker.h"
+#include "wire/temporary_marker.h"
 
 namespace ramvol {
 namespace {
@@ -63,13 +65,40 @@ void record_name_end(ClusterState& state, const Volume& volume, std::uint64_t se
   }
 }
 
-}  // namespace
-
-void delete_volume(ClusterState& state, Volume& volume) {
-  // The name keeps the generation at which this volume got it, so the end of a ttl fails no job
-  // that was to replace the volume.
+// The name keeps the generation at which this volume got it, so the end of a ttl fails no job that
+// was to replace the volume.
+void record_name_expiry(ClusterState& state, const Volume& volume) {
   record_name_end(state, volume,
                   std::max(get_value(volume.volume_id), volume.label.output_publication_id()));
+}
+
+// Call it inside ClusterState::update_volume().
+void rename_with_ttl(const ClusterState& state, Volume& volume, const std::string& name,
+                     Duration ttl) {
+  for (PlacedReplica& replica : volume.replicas) {
+    replica.label_session_id = kNoConnection;
+  }
+  volume.label.set_name(name);
+  volume.lineage.set_is_renamed(true);
+  volume.parameters.ttl = ttl;
+  if (state.is_from_earlier_epoch(volume.volume_id)) {
+    volume.lineage.set_has_own_ttl(true);
+  }
+}
+
+}  // namespace
+
+std::string make_unique_volume_name(ClusterState& state, const Volume& volume) {
+  std::string name = volume.get_name();
+  for (std::uint64_t suffix = get_value(volume.volume_id);
+       state.find_volume_by_name(volume.qualify_name(name)) != nullptr; ++suffix) {
+    name = fmt::format("{}.{:x}", volume.get_name().substr(0, kMaxVolumeNameLength - 17), suffix);
+  }
+  return name;
+}
+
+void delete_volume(ClusterState& state, Volume& volume) {
+  record_name_expiry(state, volume);
   // Only one job knows a generated name, and no other volume gets it.
   if (volume.phase == control::PHASE_ACTIVE && volume.may_accept_writes() &&
       !is_generated_name(volume.get_name())) {
@@ -97,6 +126,30 @@ void delete_expired_volume(ClusterState& state, Volume& volume) {
   delete_volume(state, volume);
 }
 
+bool is_worth_salvaging(ClusterState& state, const Volume& volume) {
+  const auto has_survivor = [&](VolumeId volume_id) {
+    const Volume* other = state.find_volume(volume_id);
+    return other != nullptr && std::ranges::any_of(other->replicas, [&](const auto& replica) {
+             return !other->is_removed(replica) && !replica.is_destroyed();
+           });
+  };
+  const Duration ttl = volume.parameters.ttl;
+  const bool is_named_by_user = volume.pins_layers() || volume.label.output_publication_id() != 0;
+  return is_named_by_user && !volume.is_retired && ttl != kTemporaryVolumeTtl &&
+         ttl != kPartialCopyTtl && ttl != kReplacedVolumeTtl && has_survivor(volume.volume_id) &&
+         std::ranges::all_of(volume.get_layer_ids(), has_survivor);
+}
+
+void retain_lost_volume(ClusterState& state, Volume& volume) {
+  mark_rare_branch("root.retain_lost_volume");
+  const std::string name = make_unique_volume_name(state, volume);
+  spdlog::warn(
+      "volume={} is renamed to {} and kept for a salvage: it is lost, and its ttl has ended",
+      volume.get_name(), name);
+  record_name_expiry(state, volume);
+  state.update_volume(volume, [&] { rename_with_ttl(state, volume, name, /*ttl=*/{}); });
+}
+
 void delete_volume_on_request(ClusterState& state, Volume& volume) {
   record_name_end(state, volume, state.get_next_sequence());
   if (state.is_from_earlier_epoch(volume.volume_id)) {
@@ -115,19 +168,13 @@ void replace_volume(ClusterState& state, Volume& volume) {
     return delete_volume_on_request(state, volume);
   }
   record_name_end(state, volume, state.get_next_sequence());
-  for (PlacedReplica& replica : volume.replicas) {
-    replica.label_session_id = kNoConnection;
-  }
   state.update_volume(volume, [&] {
     volume.lineage.set_replaced_name(volume.get_name());
-    volume.lineage.set_is_renamed(true);
     volume.answers_retries = !volume.request_key.empty();
-    volume.label.set_name(name);
-    volume.parameters.ttl = kReplacedVolumeTtl;
     if (state.is_from_earlier_epoch(volume.volume_id)) {
-      volume.lineage.set_has_own_ttl(true);
       volume.lineage.set_is_deleted_on_request(true);
     }
+    rename_with_ttl(state, volume, name, kReplacedVolumeTtl);
   });
 }
 

@@ -12,6 +12,15 @@ namespace ramvol {
 void delete_volume(ClusterState& state, Volume& volume);
 void delete_expired_volume(ClusterState& state, Volume& volume);
 
+// Returns whether a salvage could copy the lost `volume`, and someone may need its data: it is
+// neither a cache nor the temporary volume of a job.
+bool is_worth_salvaging(ClusterState& state, const Volume& volume);
+// Ends the ttl of such a volume. That frees its name, but keeps its replicas.
+void retain_lost_volume(ClusterState& state, Volume& volume);
+
+// Returns the volume's name if no volume has that, and otherwise a free one like "NAME.<id>".
+std::string make_unique_volume_name(ClusterState& state, const Volume& volume);
+
 // Also frees a sealed volume from before a recovery of the root, once every node has reported and
 // no clone needs it.
 void delete_volume_on_request(ClusterState& state, Volume& volume);

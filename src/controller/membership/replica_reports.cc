@@ -8,6 +8,7 @@
 #include "control/encoding.h"
 #include "control/limits.h"
 #include "controller/catalog/output_publisher.h"
+#include "controller/catalog/volume_lifetime.h"
 #include "controller/catalog/volume_parameters.h"
 #include "controller/recovery/inherited_keys.h"
 
@@ -79,11 +80,7 @@ void apply_earlier_rename(ClusterState& state, Volume& volume, const std::string
 // Of two volumes with one name, the later one keeps it.
 void rename_superseded_volume(ClusterState& state, Volume& volume) {
   const std::string name = volume.get_name();
-  std::string new_name = name;
-  for (std::uint64_t suffix = get_value(volume.volume_id);
-       state.find_volume_by_name(volume.qualify_name(new_name)) != nullptr; ++suffix) {
-    new_name = fmt::format("{}.{:x}", name.substr(0, kMaxVolumeNameLength - 17), suffix);
-  }
+  const std::string new_name = make_unique_volume_name(state, volume);
   spdlog::warn("volume={} volume_id={} is renamed to {}, because a later volume has its name", name,
                volume.volume_id, new_name);
   if (state.find_volume(volume.volume_id) == nullptr) {

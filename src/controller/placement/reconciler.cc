@@ -27,12 +27,30 @@ Duration get_retention_after_loss(const Volume& volume) {
 }
 
 // A recovered root may have its ttl only from a replica that has missed the update.
-bool has_outlived_loss(const ClusterState& state, const Volume& volume, Time now) {
+bool has_outlived_loss(ClusterState& state, const Volume& volume, Time now) {
   const bool is_ttl_known = !state.is_from_earlier_epoch(volume.volume_id) ||
                             volume.lineage.has_served() || volume.lineage.has_own_ttl();
   return is_ttl_known && volume.lost_time && volume.parameters.ttl > Duration::zero() &&
          state.get_ttl_time() - *volume.lost_time >= get_retention_after_loss(volume) &&
-         assess_volume(volume, now) == control::VOLUME_LOST;
+         assess_with_layers(state, volume, now).state == control::VOLUME_LOST;
+}
+
+// If only a layer is lost, the volume's own group still knows whether it is in use.
+void apply_ttl_end(ClusterState& state, Volume& volume, Time now) {
+  if (volume.is_retired) {
+    return delete_expired_volume(state, volume);
+  }
+  if (!has_outlived_loss(state, volume, now)) {
+    return;
+  }
+  const bool is_group_lost = assess_volume(volume, now) == control::VOLUME_LOST;
+  if (is_worth_salvaging(state, volume)) {
+    if (is_group_lost || (volume.find_leader() != nullptr && !volume.is_attached)) {
+      retain_lost_volume(state, volume);
+    }
+  } else if (is_group_lost) {
+    delete_expired_volume(state, volume);
+  }
 }
 
 // Returns whether only an outdated record of the previous root has the volume: no replica of it is
@@ -85,9 +103,8 @@ void Reconciler::reconcile_volume(Volume& volume) {
   if (volume.phase == control::PHASE_ACTIVE) {
     collect_garbage(state_, volume);
   }
-  if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0 &&
-      (volume.is_retired || has_outlived_loss(state_, volume, context_.runtime.get_time()))) {
-    delete_expired_volume(state_, volume);
+  if (volume.phase == control::PHASE_ACTIVE && volume.parameters.is_deleted == 0) {
+    apply_ttl_end(state_, volume, context_.runtime.get_time());
   }
   if (!volume.lineage.ended_key().empty()) {
     clear_replicated_key_end(state_, volume);
@@ -219,7 +236,7 @@ void Reconciler::update_state(Volume& volume) {
     volume.lost_time = volume.lost_time.value_or(state_.get_ttl_time());
     const Duration time_left =
         *volume.lost_time + get_retention_after_loss(volume) - state_.get_ttl_time();
-    is_ttl_suspended &= time_left > 0s;
+    is_ttl_suspended &= time_left > 0s || is_worth_salvaging(state_, volume);
     if (time_left > 0s) {
       context_.timers.reschedule(volume.retention_timer, time_left,
                                  [this, volume_id = volume.volume_id] { mark_dirty(volume_id); });

@@ -69,6 +69,20 @@ TEST_F(PrivateVolume, HasNoReaderBeforeItsSeal) {
   EXPECT_EQ(cluster.attach_reader(volume_id).value().read_bytes(0, 4).value(), "data");
 }
 
+TEST_F(Outputs, KeepTheirLastReplicaAfterALossOnlyIfTheyArePublished) {
+  const VolumeId published_id = seal_output();
+  ASSERT_OK(publish_output(published_id, 20s));
+  lose_volume(published_id);
+  cluster.advance_time(10s);
+
+  lose_volume(create_output(/*replaces_existing=*/true).value());
+  cluster.advance_time(40s);
+
+  EXPECT_EQ(find_artifact(), VolumeId{});
+  EXPECT_OK(call_root(&RootClient::locate_volume, published_id));
+  EXPECT_EQ(get_status().lost_volume_count(), 1);
+}
+
 TEST_F(Outputs, NeedASeal) {
   const VolumeId output_id = create_output().value();
 

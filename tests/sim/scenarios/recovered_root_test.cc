@@ -693,6 +693,7 @@ TEST_F(LostLayer, GivesItsCloneTheRetentionOfALostVolume) {
   EXPECT_OK(call_root(&RootClient::find_volume, "clone"));
   cluster.advance_time(45s);
   EXPECT_ERROR(call_root(&RootClient::find_volume, "clone"), ErrorCode::kNotFound);
+  EXPECT_EQ(get_volume(fmt::format("clone.{:x}", get_value(clone_id))).ttl_ns(), 0);
   EXPECT_OK(call_root(&RootClient::delete_volume, "parent"));
 }
 

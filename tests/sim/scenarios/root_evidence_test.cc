@@ -61,7 +61,7 @@ TEST(RemovedMember, BlocksTheConfirmationOfAnUpdateUntilItIsReplaced) {
   EXPECT_OK(scenario.call_root(&RootClient::update_volume, volume_id, removal));
 }
 
-TEST_F(RootEvidence, TheSameTtlPostponesTheDeletionOfALostVolume) {
+TEST_F(RootEvidence, TheSameTtlPostponesTheExpiryOfALostVolume) {
   const VolumeId volume_id = create_files_volume({"volume", {kMiB, 20s}}).value().volume_id;
   lose_volume(volume_id);
   ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
@@ -71,7 +71,8 @@ TEST_F(RootEvidence, TheSameTtlPostponesTheDeletionOfALostVolume) {
 
   cluster.advance_time(20s);
   EXPECT_OK(call_root(&RootClient::find_volume, "volume"));
-  EXPECT_TRUE(wait_for_volumes({}));
+  cluster.advance_time(15s);
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
 }
 
 // Only the volume's leader has applied the seal, and the root has no report of it.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/root_scenario.h"
+#include "wire/temporary_marker.h"
 
 namespace ramvol::sim {
 namespace {
@@ -97,34 +98,55 @@ TEST_F(RootTest, TwoReplacedAnchorsMakeAVolumeLost) {
   EXPECT_TRUE(wait_until_settled(2s));
 }
 
-TEST_F(RootTest, TheTtlOfALostVolumeEndsAndFreesItsName) {
-  const CreateVolumeOptions options{.name = "volume", .parameters = {1 * kMiB, /*ttl=*/20s}};
-  const VolumeId volume_id = call_root(&RootClient::create_volume, options)->volume_id;
-  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
-  voters[1]->replace_anchor();
-  voters[2]->replace_anchor();
-  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
+class LostVolumeTtl : public RootTest {
+ protected:
+  void lose_volume_with_ttl(Duration ttl) {
+    const CreateVolumeOptions options{.name = "volume", .parameters = {1 * kMiB, ttl}};
+    volume_id = call_root(&RootClient::create_volume, options)->volume_id;
+    voters = get_voters(volume_id);
+    voters[1]->replace_anchor();
+    voters[2]->replace_anchor();
+    ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
+  }
+
+  VolumeId volume_id{};
+  std::vector<SimulatedNode*> voters;
+};
+
+TEST_F(LostVolumeTtl, FreesItsNameAndKeepsItsLastReplica) {
+  lose_volume_with_ttl(20s);
 
   cluster.advance_time(20s);
   EXPECT_EQ(get_volume("volume").state(), control::VOLUME_LOST);
   cluster.advance_time(20s);
   EXPECT_ERROR(call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
-  EXPECT_FALSE(voters[0]->get_status(volume_id));
   EXPECT_OK(create_volume("volume"));
+
+  cluster.get_leader(get_root_id()).crash_daemon();
+  cluster.advance_time(1min);
+  const std::string new_name = fmt::format("volume.{:x}", get_value(volume_id));
+  EXPECT_EQ(get_volume(new_name).state(), control::VOLUME_LOST);
+  EXPECT_EQ(voters[0]->get_status(volume_id).value().parameters.ttl, 0s);
+  ASSERT_OK(call_root(&RootClient::delete_volume, new_name));
+  EXPECT_TRUE(wait_until_settled(2s));
 }
 
-// This is a known issue: it contradicts the previous test.
-TEST_F(RootTest, DISABLED_TheTtlOfALostVolumeKeepsItsLastReplica) {
-  const CreateVolumeOptions options{.name = "volume", .parameters = {1 * kMiB, /*ttl=*/20s}};
-  const VolumeId volume_id = call_root(&RootClient::create_volume, options)->volume_id;
-  const std::vector<SimulatedNode*> voters = get_voters(volume_id);
-  voters[1]->replace_anchor();
-  voters[2]->replace_anchor();
+TEST_F(LostVolumeTtl, DeletesATemporaryVolume) {
+  lose_volume_with_ttl(kTemporaryVolumeTtl);
 
-  cluster.advance_time(1min);
+  cluster.advance_time(30s);
 
-  const bool has_last_replica = voters[0]->get_status(volume_id).has_value();
-  EXPECT_TRUE(has_last_replica);
+  EXPECT_EQ(get_status().lost_volume_count(), 0);
+  EXPECT_FALSE(voters[0]->get_status(volume_id));
+}
+
+TEST_F(LostVolumeTtl, DeletesAVolumeWithoutAnyReplica) {
+  lose_volume_with_ttl(20s);
+  voters[0]->replace_anchor();
+
+  cluster.advance_time(40s);
+
+  EXPECT_EQ(get_status().lost_volume_count(), 0);
 }
 
 TEST_F(RootTest, RemovingTwoSilentNodesMakesAVolumeLost) {

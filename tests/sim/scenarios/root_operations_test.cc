@@ -3,6 +3,7 @@
 
 #include "sim/scenarios/clone_scenario.h"
 #include "sim/scenarios/root_new_nodes.h"
+#include "wire/temporary_marker.h"
 
 namespace ramvol::sim {
 namespace {
@@ -100,7 +101,7 @@ TEST_F(RootOperations, AJumpOfTheLeadersClockDeletesNoLostVolume) {
 }
 
 TEST_F(RootOperations, ALossIsCountedOnceAndOutlastsItsVolume) {
-  lose_volume(create_files_volume({"volume", {kMiB, 15s}}).value().volume_id);
+  lose_volume(create_files_volume({"volume", {kMiB, kTemporaryVolumeTtl}}).value().volume_id);
   ASSERT_TRUE(wait_for_state("volume", control::VOLUME_LOST));
   cluster.advance_time(2s);
   cluster.get_leader(get_root_id()).crash_daemon();
