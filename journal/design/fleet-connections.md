@@ -63,7 +63,6 @@ It still tries other gateways after `GATEWAY_DISCONNECTED`, because a filter may
 
 - **Clients of 0.4.0** still cause the storm, so the changelog has them upgraded first. Until the finalization, each new reader keeps one connection.
 - **Readers without a node's help** use ordinary calls once their renewal is 5 s old, which can start a storm at a group that is silent for that long.
-- A delegate that no member answers uses no proxy outside the group for 20 s. That can lose a volume only if a short ttl is added during that fault.
 - **With a token for each job**, each job is its own delegate. It then opens one connection every 2 to 3 s to a silent group, and the node sends one renewal for each job.
 - **A paused or dead node** makes all readers of its machine renew by themselves.
 - **A job that starts while its node is paused** knows only the seeds, which are usually the root's voters.

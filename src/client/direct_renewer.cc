@@ -165,11 +165,12 @@ void DirectRenewer::close_connection() {
   send_time_.reset();
 }
 
-// A reader by itself does not learn of a ttl that is added, so it must assume one. A delegate does,
-// and while no member answers it, the node's own attempts are as good as a call.
+// A reader by itself does not learn of a ttl that is added, so it must assume one. So must a
+// delegate, unless it has no proxy: a call would then only repeat its own attempts.
 void DirectRenewer::submit_overdue_call() {
   const Time now = runtime_.get_time();
-  if (is_delegate_ && !has_ttl_ && !has_member_answered_ && now - call_time_ < kRouteCallInterval) {
+  const bool may_have_proxy = has_member_answered_ || dispatcher_.get_links().has_open_link();
+  if (is_delegate_ && !has_ttl_ && !may_have_proxy && now - call_time_ < kRouteCallInterval) {
     return start_timer(call_timer_id_, kMaxFirstPathDelay, &DirectRenewer::submit_overdue_call);
   }
   call_time_ = now;

@@ -325,6 +325,55 @@ TEST_F(NodeRenewals, LetTheDelegateReachTheLeaderThroughAFollower) {
   network.heal_partitions();
 }
 
+// The only reader also writes another volume, whose nodes can be its proxies.
+class RenewalsThroughProxy : public NodeRenewals {
+ protected:
+  void SetUp() override {
+    for (const Attachment& reader : readers) {
+      reader.get_client().pause_host();
+    }
+    const CreateVolumeOptions options{"other", {kMiB}, other_nodes[1]->get_name()};
+    writer = client.start_attach(create_files_volume(options).value().volume_id, /*is_writer=*/true)
+                 .wait_for_result()
+                 .value();
+    readers.push_back(
+        client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value());
+    cluster.advance_time(10s);
+  }
+
+  void TearDown() override { network.heal_partitions(); }
+
+  void cut_from_replicas(const Host& host) {
+    for (const SimulatedNode* replica : replicas) {
+      network.partition_hosts(host, *replica);
+    }
+  }
+
+  SimulatedClient& client = add_local_client(node, {&cluster.get_operator_client()});
+  std::optional<Attachment> writer;
+};
+
+TEST_F(RenewalsThroughProxy, HoldATtlThatIsAddedDuringTheFault) {
+  cut_from_replicas(node);
+  cut_from_replicas(client);
+  set_short_ttl();
+
+  cluster.advance_time(45s);
+
+  EXPECT_FALSE(is_retired());
+}
+
+TEST_F(RenewalsThroughProxy, HoldATtlThatWasAddedWhileTheDelegateRenewed) {
+  cut_from_replicas(node);
+  set_short_ttl();
+  cluster.advance_time(30s);
+
+  cut_from_replicas(client);
+  cluster.advance_time(30s);
+
+  EXPECT_FALSE(is_retired());
+}
+
 TEST_F(NodeRenewals, TellTheReadersWhereTheirVolumeHasMoved) {
   for (const SimulatedNode* replica : replicas) {
     ASSERT_OK(call_root(&RootClient::drain_node, replica->get_name(), true));

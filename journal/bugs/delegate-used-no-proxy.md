@@ -1,0 +1,16 @@
+# A new ttl ended under a reader that could have used a proxy
+
+**Found by** reading the code of the [readers' renewals](../design/fleet-connections.md). The simulator reproduced it.
+
+**Symptom.** A machine lost its paths to all three replicas of a sealed volume, and a ttl of 1 s was added. The volume was deleted, although the reader could have renewed through the nodes of another attachment.
+The same happened with an older ttl, if the reader had been its node's delegate since before that ttl.
+
+**Cause.** A delegate that no member answered, and that knew of no ttl, made an ordinary call only every 20 s. That spares a silent group a storm of probes, but only such a call uses proxies.
+
+**Rejected.** The replicas could hold each new ttl for 20 s longer. Every replaced output that had a reader would then keep its memory for that time, and the second case would remain.
+And with the pause removed altogether, a reader without another attachment still lost the volume: its only proxies are the members themselves.
+
+**Fix.** The pause now applies only while the client has no open link, and so no proxy. The call that it skips could only repeat the delegate's own attempts. The idle readers of a popular volume have no such link, so they cause no more connections.
+A reader that reaches no member, directly or through a node that it knows, loses its attachment like any client that is cut off.
+
+**Tests.** `RenewalsThroughProxy.*`.
