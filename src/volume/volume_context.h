@@ -72,7 +72,11 @@ struct VolumeContext {
   }
 
   // Then leaders throttle writes, which leaves the last quarter of the pool to followers.
-  [[nodiscard]] bool is_log_pool_full() const { return log_pages >= log_pool_pages * 3 / 4; }
+  // They must be able to use it without exhausting the memory of a small node.
+  [[nodiscard]] bool is_log_pool_full() const {
+    return log_pages >= log_pool_pages * 3 / 4 ||
+           allocator.get_available_count() < log_pool_pages / 4 + Leader::kMaxRequiredPages;
+  }
 
   // Then logs keep no applied entry. So the entries that one node keeps for another never prevent
   // it from storing that node's or appending its own, and full nodes cannot wait for each other.
