@@ -496,6 +496,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A second cluster issued the volume ids of the first](bugs/volume-ids-repeat-in-a-new-cluster.md)
 - [A voter that was lost during a drain was not replaced](bugs/voter-lost-during-drain.md)
 - [The ttl of a lost volume deleted its last replica](bugs/ttl-deleted-last-replica.md)
+- [A new ttl ended under a reader that could have used a proxy](bugs/delegate-used-no-proxy.md)
+- [Two recoveries could both succeed after root voters were replaced](bugs/second-recovery-after-replaced-voters.md)
+- [A small, full node released entries before its leaders slowed down](bugs/small-pool-released-before-throttling.md)
 - [A swap of voters lost a volume with two live voters](bugs/voter-swap.md)
 - [`--wait` failed without a fault](bugs/wait-fails-without-fault.md)
 - [A client's exit caused a false warning](bugs/warning-for-an-exited-client.md)

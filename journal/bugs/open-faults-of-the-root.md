@@ -18,9 +18,8 @@ The test is `test_volume_survives_two_losses_during_a_swap`.
 | A wrong `--force` | No fix exists. The old root and its grantors see what they would see if the other nodes had died |
 | New anchors replace every fenced grantor, and reach the old root | No node on that side has any memory of the recovery. The old root sees exactly what it sees after a reboot of those nodes. Only an operator's confirmation after each such reboot could tell the two apart, and names would be refused until then |
 | A pause that the old leader's clock did not count | Only a round to the grantors for each answer, lookups included, would close it. That is up to 31 messages for each batch of answers, on the node that limits the rate of jobs. Not built |
-| A second recovery after the replacement of fenced root voters | Attempt: count replaced voters against a recovery. The known case then passed, but nine other scenarios could no longer recover without `--force`, such as five new voters beside seven answering and two silent nodes. Operators would use `--force`, which checks nothing. Undone |
 
-The tests are the three cases of `test_only_one_root_serves_names`.
+The tests are the two cases of `test_only_one_root_serves_names`.
 
 ## A revoked token on a node that the root cannot reach
 

@@ -544,6 +544,7 @@ void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volum
   const Result<Volume*> volume = find_active_volume(volume_id);
   if (volume) {
     delete_volume_on_request(state_, **volume);
+    send_deletion_to_root_voters(context_, **volume);
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }

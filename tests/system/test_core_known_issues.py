@@ -77,8 +77,7 @@ def test_corrupt_uncommitted_entry():
 @pytest.mark.parametrize("test_name", [
     "RootLease.DISABLED_IsNotRegainedThroughTheReplacementOfAllFencedGrantors",
     "RootLease.DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount",
-    "RecoveryBehindPartition.DISABLED_IsRefusedAfterTheReplacementOfFencedVoters",
-], ids=["replaced-grantors", "stopped-clock", "second-recovery"])
+], ids=["replaced-grantors", "stopped-clock"])
 @mark_known_issue("two root groups can serve names if an assumption of the lease fails",
                   failure=GOOGLETEST_FAILURE)
 def test_only_one_root_serves_names(test_name):

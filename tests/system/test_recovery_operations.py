@@ -3,7 +3,6 @@
 import random
 
 from harness.history import run_checked_load
-from harness.known_issues import mark_known_issue
 from harness.segments import PAGE_SIZE, map_segment
 from harness.stored_data import MIB, StoredData, assert_replicas_agree
 from harness.waiting import repeat_in_background, wait_until
@@ -74,8 +73,6 @@ def test_corrupt_pages_are_never_served_and_are_repaired(start_cluster):
     stored_data.assert_intact()
 
 
-@mark_known_issue("a volume that was deleted just before the loss of the root can reappear",
-                  failure="assert not list_deleted_volumes()")
 def test_recover_root_restores_volumes_from_node_reports(start_cluster):
     cluster = start_cluster(9, "256MiB")
     stored_data = StoredData(cluster, MIB)

@@ -207,13 +207,13 @@ TEST_F(RootLease, DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
 
 class RecoveryBehindPartition : public RootLease {
  protected:
-  // Recovers the root on node 2 to 4 and 8 to 10. Then `replaced_nodes` get new anchors on the
-  // other side of the partition, where a second recovery must fail.
+  // Recovers the root on node 3, 4 and 7 to 10. Then `replaced_nodes` get new anchors on the other
+  // side of the partition, where a second recovery must fail.
   void check_refusal_after_replacement(const Nodes& replaced_nodes) {
-    Nodes old_nodes = list_nodes(0, 2);
-    std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));
+    Nodes old_nodes = list_nodes(0, 3);
+    std::ranges::copy(list_nodes(5, 7), std::back_inserter(old_nodes));
     separate_nodes(old_nodes);
-    // Node 2 to 4 elect a leader, which the first recovery must not find.
+    // Node 0 to 2 keep their leader, which the second recovery must not find.
     filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
       return envelope.request().has_get_status() ? FrameAction::kDrop : FrameAction::kDeliver;
     });
@@ -235,9 +235,21 @@ TEST_F(RecoveryBehindPartition, IsRefusedAfterTheReplacementOfFencedGrantors) {
   check_refusal_after_replacement(list_nodes(9, 11));
 }
 
-// This is a known issue: replaced root voters count for neither side.
-TEST_F(RecoveryBehindPartition, DISABLED_IsRefusedAfterTheReplacementOfFencedVoters) {
+TEST_F(RecoveryBehindPartition, IsRefusedAfterTheReplacementOfFencedVoters) {
   check_refusal_after_replacement(list_nodes(3, 5));
+}
+
+// If two of the voters were replaced afterwards, the other side could recover too.
+TEST_F(RecoveryBehindPartition, IsRefusedIfItsMajorityRestsOnRootVoters) {
+  Nodes old_nodes = list_nodes(0, 2);
+  std::ranges::copy(list_nodes(5, 8), std::back_inserter(old_nodes));
+  separate_nodes(old_nodes);
+  // Node 2 to 4 elect a leader, which the recovery must not find.
+  filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
+    return envelope.request().has_get_status() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+
+  EXPECT_ERROR(call_root(&RootClient::recover_root), ErrorCode::kNoQuorum);
 }
 
 TEST_F(RootLease, LapsesWithoutMostNodesAndStatusSaysWhy) {

@@ -1,7 +1,9 @@
 // A recovered root deletes nothing, and frees no name, because of what it has not seen.
 #include <ranges>
+#include <set>
 
 #include "sim/scenarios/clone_scenario.h"
+#include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -97,6 +99,38 @@ TEST_P(RecoveredRoot, GivesNoNameAwayBeforeTheInventories) {
 
   EXPECT_EQ(call_root(&RootClient::create_volume, options).value().volume_id, volume_id);
   EXPECT_OK(recovery.wait_for_result());
+}
+
+// The voters that survive get the root's entries late, as standby followers do.
+TEST(RecoveryFromLaggingVoters, KeepsTheDeletionOfAVolumeWhoseNodesAreLost) {
+  RootScenario scenario({.node_count = 9});
+  SimulatedCluster& cluster = scenario.cluster;
+  const Nodes voters = scenario.get_voters(scenario.get_root_id());
+  const std::span survivors = std::span(voters).last(2);
+  Nodes nodes;
+  while (nodes.empty() || std::ranges::find_first_of(nodes, survivors) != nodes.end()) {
+    std::ignore = scenario.call_root(&RootClient::delete_volume, "deleted");
+    nodes = scenario.get_voters(
+        scenario.create_volume("deleted", kMiB, voters[0]->get_name()).value().volume_id);
+  }
+  cluster.advance_time(1s);
+  scenario.network.set_frame_filter([&](const Host&, const Host& target, const Frame& frame) {
+    return parse_raft_message(frame) && std::ranges::count(survivors, &target) != 0
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+  ASSERT_OK(scenario.call_root(&RootClient::delete_volume, "deleted"));
+  std::ranges::copy(std::span(voters).first(3), std::back_inserter(nodes));
+  for (SimulatedNode* node : std::set(nodes.begin(), nodes.end())) {
+    node->kill_anchor();
+  }
+  scenario.network.set_frame_filter({});
+
+  scenario.root_epoch =
+      scenario.call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
+  cluster.advance_time(25s);
+
+  EXPECT_EQ(scenario.call_root(&RootClient::list_volumes).value().size(), 0);
 }
 
 TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {
