@@ -9,6 +9,8 @@ volume can be `healthy`. A new replica never finishes its copy. Overwriting the 
 
 **Open: a built attempt failed.** Copying the page as corrupt [destroyed its last intact version](copy-spreads-corrupt-page.md). Letting only learners do that has the same
 flaw: their promotion deletes the silent replica, which may return with the intact page. Only the root knows whether that replica is gone for good, and no message tells the group.
-That message, and one that names the page, were not built.
+That message was not built: it takes the same page to fail on two machines, and an overwrite or a salvage resolves it.
+
+**Fixed: the state.** A replica now reports a page that no member has supplied for 3 s, and the volume is `degraded` with that reason (`RootTest.APageThatIsCorruptOnEveryReplica*`).
 
 **Tests.** `IrreparablePage.*`, of which `DISABLED_DoesNotBlockARebuild` is expected to fail.

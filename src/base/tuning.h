@@ -116,7 +116,9 @@ struct Tuning {
   std::size_t max_connection_write_bytes = 64 * kMiB;
   std::size_t max_connection_blocked_reads = 1024;
 
-  std::uint32_t copy_chunk_pages = 64;          // Paced chunks are smaller beside small writes.
+  std::uint32_t copy_chunk_pages = 64;  // Paced chunks are smaller beside small writes.
+  // Of one replica. That takes 3 to 7 ms, and a discard of 100 GiB would otherwise cause elections.
+  std::int64_t max_discarded_pages_per_poll = 65536;
   std::uint64_t scrub_pages_per_second = 2048;  // On one node: 225 GB in 7.5 hours.
 };
 

@@ -87,8 +87,8 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     }
     ReplicaStore& store = replica->get_store();
     return ReplicaInspection{store.get_applied_index(), store.log.get_last_index(),
-                             store.is_complete(), replica->get_raft().get_leader() != nullptr,
-                             compute_digest(store)};
+                             store.is_complete() && !store.is_partly_applied(),
+                             replica->get_raft().get_leader() != nullptr, compute_digest(store)};
   }
 
   Result<void> check_page_accounting() override { return replicas_.check_page_accounting(); }

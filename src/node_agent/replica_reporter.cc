@@ -55,6 +55,7 @@ control::ReplicaReport encode_status(const ReplicaStatus& status) {
   report.set_is_serving(status.is_serving);
   report.set_is_complete(status.is_complete);
   report.set_is_corrupt(status.is_corrupt);
+  report.set_has_unrepaired_page(status.has_unrepaired_page);
   report.set_is_sealed(status.is_sealed);
   report.set_is_retired(status.is_retired);
   report.set_is_attached(status.is_attached);

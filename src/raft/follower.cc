@@ -93,6 +93,8 @@ void Follower::handle_mismatch(LogIndex previous_index, bool has_copy_source) {
   store.copy_state.update([&](CopyState& copy) {
     copy = {.floor_index = std::max(copy.floor_index, previous_index), .is_copying = 1};
   });
+  // The copy also replaces the effects of a partly applied entry.
+  store.apply_state.update([](ApplyState& state) { state.operation_cursor = 0; });
   store.commit();
   is_response_due_ = true;
 }

@@ -231,8 +231,15 @@ void Leader::check_payload(LogIndex index) {
   if (index <= state_.get_commit_index()) {
     corrupt_index_ = std::max(corrupt_index_, index);
   } else {
-    must_step_down_ = true;
+    must_step_down_ = has_corrupt_tail_ = true;
   }
+}
+
+// An entry before the no-op may have been committed by an earlier leader or daemon.
+LogIndex Leader::get_last_kept_index() const {
+  return no_op_index_ != 0 && (has_corrupt_tail_ || is_memory_short_)
+             ? std::max({no_op_index_, quorum_index_, state_.get_commit_index()})
+             : state_.store.log.get_last_index();
 }
 
 void Leader::handle_renewal_response(const RaftMessage& message) {
@@ -392,6 +399,7 @@ void Leader::update_deferrals(bool is_memory_short) {
 }
 
 bool Leader::send_messages(bool is_memory_short) {
+  is_memory_short_ = is_memory_short;
   if (state_.store.is_copying()) {  // It appends no entry, and so neither commits nor serves.
     copy_logs_.hand_over_leadership();
   } else if (no_op_index_ == 0 && state_.store.log.has_space(0)) {

@@ -94,6 +94,11 @@ class Leader {
   // True once a majority was silent for an election timeout, or an uncommitted payload is corrupt.
   [[nodiscard]] bool must_step_down() const { return must_step_down_; }
 
+  // Returns the last entry that this replica keeps when it steps down in its term. It drops the
+  // later ones if one is corrupt, which would keep it from voting for any intact log, or if their
+  // memory is needed. Only this Leader could have counted its copies of them, and it has not.
+  [[nodiscard]] LogIndex get_last_kept_index() const;
+
   // Commits what a quorum has stored, up to `max_index`.
   void advance_commit_index(LogIndex max_index);
 
@@ -126,6 +131,8 @@ class Leader {
   LogIndex quorum_index_ = 0;  // Of this term. It exceeds the commit index while that is held back.
   LogIndex corrupt_index_ = 0;  // A committed entry that cannot be sent, and must leave the log.
   bool must_step_down_ = false;
+  bool has_corrupt_tail_ = false;  // An uncommitted payload is corrupt.
+  bool is_memory_short_ = false;   // At the last send_messages().
   // The round that asks whether a quorum has no time gap, and the time of its request.
   std::optional<std::pair<std::uint64_t, GroupTime>> gap_round_;
   ReplicatorSet replicators_{state_};

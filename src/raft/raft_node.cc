@@ -397,7 +397,12 @@ void RaftNode::tick(bool is_heartbeat_due) {
     leader_->tick(is_heartbeat_due);
     if (leader_->must_step_down()) {
       mark_rare_branch("raft.check_quorum_failed");
-      step_down(state_.get_term());
+      const LogIndex last_kept_index = leader_->get_last_kept_index();
+      step_down(state_.get_term());  // First, so that no restart appends in this term again.
+      if (last_kept_index < state_.store.log.get_last_index()) {
+        mark_rare_branch("raft.drop_uncommitted_entries");
+        state_.truncate_after(last_kept_index);
+      }
       election_deadline_ += state_.context.tuning.election_timeout / 2;  // Let the others go first.
     }
     return;

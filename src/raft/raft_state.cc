@@ -30,8 +30,7 @@ RaftState::RaftState(RaftContext& raft_context, ReplicaStore& replica_store)
 // entry, and every later leader holds them. Without them, the replica with the longest log might
 // never be complete and campaign.
 void RaftState::reload_position() {
-  const bool is_partly_applied = store.apply_state->operation_cursor != 0;
-  commit_index_ = store.get_applied_index() + (is_partly_applied ? 1 : 0);
+  commit_index_ = store.get_applied_index() + (store.is_partly_applied() ? 1 : 0);
   if (store.takes_entries()) {
     advance_commit_index(std::min(store.copy_state->floor_index, store.log.get_last_index()));
   }

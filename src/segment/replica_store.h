@@ -141,7 +141,10 @@ struct ReplicaStore {
     return copy_log->pinned_index != CopyLogState::kNotPinned;
   }
 
-  // Returns whether the pages are exactly the volume at the applied index.
+  // The pages then have a part of the entry after the applied index, and must not be read.
+  [[nodiscard]] bool is_partly_applied() const { return apply_state->operation_cursor != 0; }
+
+  // Returns whether the pages are exactly the volume at the applied index, except for that part.
   [[nodiscard]] bool is_complete() const {
     return !is_copying() && get_applied_index() >= std::max<LogIndex>(copy_state->floor_index, 1);
   }

@@ -51,9 +51,9 @@ void prefetch_displaced_pages(ReplicaStore& store, const Extent& extent) {
 }
 
 // Repeating an unfinished operation is harmless: its pieces have distinct keys, and those that the
-// index already refers to are skipped.
-void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
-                 const LogEntry& entry) {
+// index already refers to are skipped. Returns whether the batch is complete.
+bool apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index, const LogEntry& entry,
+                 std::int64_t& page_budget) {
   const BatchView batch = entry.get_batch();
   const std::uint64_t resumed_cursor = store.apply_state->operation_cursor;
   store.pages.prefetch_descriptors(entry.page_ids);
@@ -72,7 +72,12 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
     }
     if (operation.is_discard) {
       const PageKey first_key{extent.stream_id, extent.offset / kPageSize};
-      erase_pages(store, first_key, first_key.advance(extent.length / kPageSize), commit_progress);
+      if (!erase_pages(store, first_key, first_key.advance(extent.length / kPageSize),
+                       commit_progress, page_budget)) {
+        mark_rare_branch("volume.suspend_discard");
+        commit_progress();
+        return false;
+      }
       continue;
     }
     prefetch_displaced_pages(store, extent);
@@ -96,6 +101,7 @@ void apply_batch(ReplicaStore& store, PageGuard& page_guard, LogIndex index,
       }
     });
   }
+  return true;
 }
 
 // Joins the open transaction. State that the new rules derive from the old state starts here.
@@ -110,14 +116,20 @@ void apply_feature_level(ReplicaStore& store, LogIndex index, const EntryHeader&
 
 }  // namespace
 
-void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
-                 absl::FunctionRef<void()> commit) {
+bool erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
+                 absl::FunctionRef<void()> commit, std::int64_t& page_budget) {
   for (PageKey key = first_key; key < end_key;) {
+    if (page_budget <= 0) {
+      return false;
+    }
+    const std::uint64_t page_count = store.index.get_page_count();
     key = store.index.erase_prefix(key, end_key);
+    page_budget -= static_cast<std::int64_t>(page_count - store.index.get_page_count());
     if (store.pages.get_segment().is_transaction_large()) {
       commit();
     }
   }
+  return true;
 }
 
 // An extent splits at most the leaves at its two ends and one more for each half leaf that it
@@ -126,7 +138,7 @@ bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry) {
   if (entry.header.kind == EntryKind::kReaderSession) {
     return store.pages.get_available_count() > 0;
   }
-  return entry.page_ids.empty() || store.apply_state->operation_cursor != 0 ||
+  return entry.page_ids.empty() ||
          store.pages.get_available_count() >=
              entry.header.operation_count * 2U + entry.page_ids.size() / 16 + PageIndex::kMaxHeight;
 }
@@ -157,7 +169,8 @@ LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index) {
   return index - 1;
 }
 
-Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
+std::optional<Verdict> apply_next_entry(ReplicaStore& store, PageGuard& page_guard,
+                                        std::int64_t& page_budget) {
   const LogIndex index = store.get_applied_index() + 1;
   const LogEntry& entry = store.log.get_entry(index);
   EntryHeader header = entry.header;
@@ -166,8 +179,9 @@ Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard) {
   WriteDecision decision{Verdict::kOk, false};
   if (header.kind == EntryKind::kWrite) {
     decision = decide_write(store.get_volume_state(), header);
-    if (decision.is_new && decision.verdict == Verdict::kOk) {
-      apply_batch(store, page_guard, index, entry);
+    if (decision.is_new && decision.verdict == Verdict::kOk &&
+        !apply_batch(store, page_guard, index, entry, page_budget)) {
+      return std::nullopt;
     }
   } else if (header.kind == EntryKind::kConfiguration) {
     store.configuration.store(load_record<Configuration>(entry.body));

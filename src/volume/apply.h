@@ -1,6 +1,8 @@
 // Applies committed entries to a replica's pages and state.
 #pragma once
 
+#include <optional>
+
 #include "segment/replica_store.h"
 #include "volume/repair/page_guard.h"
 #include "wire/client_messages.h"
@@ -14,12 +16,15 @@ bool can_apply_entry(const ReplicaStore& store, const LogEntry& entry);
 // cache misses overlap. Returns the last index that it has covered.
 LogIndex prefetch_entries(const ReplicaStore& store, LogIndex last_index);
 
-// Applies the entry after the applied index, and commits. A large batch takes several transactions;
-// after a crash the same call completes it, and must do so before anything reads the pages.
-Verdict apply_next_entry(ReplicaStore& store, PageGuard& page_guard);
+// Applies the entry after the applied index, and commits. Subtracts the pages that it discards from
+// `page_budget`, and returns nothing if that runs out first. The entry is then partly applied, as
+// it can be after a crash, and further calls complete it.
+std::optional<Verdict> apply_next_entry(ReplicaStore& store, PageGuard& page_guard,
+                                        std::int64_t& page_budget);
 
 // Frees the pages in [first_key, end_key). Calls `commit` whenever the transaction has grown large.
-void erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
-                 absl::FunctionRef<void()> commit);
+// Subtracts them from `page_budget`, and returns false if that runs out first.
+bool erase_pages(ReplicaStore& store, PageKey first_key, PageKey end_key,
+                 absl::FunctionRef<void()> commit, std::int64_t& page_budget);
 
 }  // namespace ramvol

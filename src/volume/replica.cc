@@ -267,6 +267,9 @@ void Replica::handle_salvage(const Requester& requester, const ClientRequest& re
     responder_.send_response(requester, Verdict::kInvalid);
     return;
   }
+  if (store_.is_partly_applied()) {
+    return responder_.send_response(requester, Verdict::kRetry);
+  }
   std::vector<Bytes>& parts = context_.raft.payload_parts;
   CopyChunk chunk =
       build_copy_chunk(raft_.get_state(), page_guard_, {.first_key = *first_key}, parts);
@@ -367,6 +370,7 @@ bool Replica::is_idle() const {
 bool Replica::apply_committed_entries() {
   const LogIndex commit_index = raft_.get_state().get_commit_index();
   LogIndex prefetched_index = 0;
+  std::int64_t page_budget = context_.raft.tuning.max_discarded_pages_per_poll;
   while (!store_.is_copying() && store_.get_applied_index() < commit_index) {
     const LogIndex index = store_.get_applied_index() + 1;
     if (index > prefetched_index) {
@@ -381,7 +385,11 @@ bool Replica::apply_committed_entries() {
     // takeover has already spent its time on the predecessor's attachment.
     const bool may_follow_writer =
         store_.get_volume_state().renewal_index == 0 || !leases_.has_holders();
-    const Verdict verdict = apply_next_entry(store_, page_guard_);
+    const std::optional<Verdict> verdict = apply_next_entry(store_, page_guard_, page_budget);
+    if (!verdict) {
+      context_.raft.runtime.request_poll();
+      return true;
+    }
     activity_time_ = context_.raft.get_running_time();
     page_guard_.install_pending_repairs();
     if (entry.header.kind == EntryKind::kWrite) {
@@ -390,7 +398,7 @@ bool Replica::apply_committed_entries() {
     if (entry.header.kind == EntryKind::kVerify && store_.is_complete()) {
       page_guard_.start_verification();
     }
-    proposer_.handle_applied_entry(index, entry, verdict, may_follow_writer);
+    proposer_.handle_applied_entry(index, entry, *verdict, may_follow_writer);
   }
   return false;
 }
@@ -489,6 +497,7 @@ ReplicaStatus Replica::get_status() const {
       .leader_id = raft_.get_live_leader_id(),
       .is_serving = leader != nullptr && leader->is_serving(),
       .is_complete = store_.is_complete(),
+      .has_unrepaired_page = page_guard_.has_unrepaired_page(),
       .is_sealed = state.is_sealed != 0,
       .has_dropped_layers = state.has_dropped_layers != 0,
       .is_nearly_full = leader != nullptr && parameters.kind == VolumeKind::kFiles &&

@@ -50,6 +50,7 @@ struct ReplicaStatus {
   bool is_serving = false;   // Leads, has committed its no-op, and receives from a majority.
   bool is_complete = false;  // False until copy passes and the replay after them are complete.
   bool is_corrupt = false;   // Has bad metadata and takes no part in its group. Replace it.
+  bool has_unrepaired_page = false;  // See PageGuard.
   bool is_sealed = false;
   bool has_dropped_layers = false;
   bool is_nearly_full = false;  // Only on a leader.

@@ -71,7 +71,7 @@ def test_rebuild_with_an_irreparable_page():
 @mark_known_issue("a corrupt uncommitted entry on the only current replica stops its group",
                   failure="no_quorum")
 def test_corrupt_uncommitted_entry():
-    run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptUncommittedEntry")
+    run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptEntryOfAnEarlierDaemon")
 
 
 @pytest.mark.parametrize("test_name", [

@@ -140,6 +140,7 @@ void apply_observation(ClusterState& state, Volume& volume, PlacedReplica& repli
       .is_serving = report.is_serving(),
       .is_complete = report.is_complete(),
       .is_corrupt = report.is_corrupt(),
+      .has_unrepaired_page = report.has_unrepaired_page(),
       .is_sealed = report.is_sealed(),
       .parameters = decode_record<VolumeParameters>(report.current_parameters()),
       .has_cache_key = report.has_cache_key(),

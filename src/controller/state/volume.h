@@ -27,6 +27,7 @@ struct Observation {
   bool is_serving = false;
   bool is_complete = false;
   bool is_corrupt = false;
+  bool has_unrepaired_page = false;
   bool is_sealed = false;
   VolumeParameters parameters;
   bool has_cache_key = false;

@@ -88,7 +88,8 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
                                                               : control::VOLUME_UNAVAILABLE;
   }
   const bool is_healthy = std::ranges::all_of(volume.replicas, [&](const PlacedReplica& replica) {
-    return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica));
+    return !replica.is_voter() || (replica.is_reachable() && is_current(*leader, replica) &&
+                                   !replica.observation->has_unrepaired_page);
   });
   return is_healthy && count_voters(volume) >= kReplicaCount ? control::VOLUME_HEALTHY
                                                              : control::VOLUME_DEGRADED;
@@ -120,6 +121,11 @@ std::string describe_volume_state(const Volume& volume, control::VolumeState sta
     const std::string_view condition = get_replica_condition(volume, replica);
     if (replica.is_voter() && condition != "current") {
       causes.push_back(fmt::format("the replica on {} is {}", replica.node->get_name(), condition));
+    } else if (replica.is_voter() && replica.observation->has_unrepaired_page) {
+      causes.push_back(
+          fmt::format("the replica on {} has a corrupt page that no other replica has supplied "
+                      "(see `ramvol volume verify`)",
+                      replica.node->get_name()));
     }
   }
   if (state == control::VOLUME_LOST) {

@@ -39,7 +39,8 @@ CopyChunk build_copy_chunk(const RaftState& raft_state, PageGuard& page_guard,
                    .first_key = request.first_key,
                    .end_key = kEndPageKey}};
   payload_parts.clear();
-  if (!store.is_complete() || store.get_applied_index() < request.floor_index) {
+  if (!store.is_complete() || store.is_partly_applied() ||
+      store.get_applied_index() < request.floor_index) {
     chunk.response.is_refused = 1;
     return chunk;
   }

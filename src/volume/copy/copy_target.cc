@@ -220,12 +220,13 @@ void CopyTarget::start_sweep_if_over_quota() {
 
 void CopyTarget::erase_absent_pages(const CopyChunk& chunk) {
   const auto commit = [&] { store_.commit(); };
+  std::int64_t page_budget = INT64_MAX;
   PageKey key = get_first_key();
   for (const PageRun& run : chunk.runs) {
-    erase_pages(store_, key, run.first_key, commit);
+    erase_pages(store_, key, run.first_key, commit, page_budget);
     key = run.first_key.advance(run.page_count);
   }
-  erase_pages(store_, key, chunk.response.end_key, commit);
+  erase_pages(store_, key, chunk.response.end_key, commit, page_budget);
   commit();
 }
 

@@ -115,7 +115,7 @@ bool ReadQueue::serve_witnessed_reads() {
 bool ReadQueue::serve_confirmed_reads() {
   const std::uint64_t ready_round =
       raft_.get_state().read_rounds.get_ready_round(store_.get_applied_index());
-  if (reads_.empty() || !store_.is_complete()) {
+  if (reads_.empty() || !store_.is_complete() || store_.is_partly_applied()) {
     return false;
   }
   std::vector<PendingRead> blocked_reads;

@@ -65,7 +65,7 @@ void PageGuard::handle_repair_request(ConnectionId connection_id, const RepairMe
   RepairMessage response = request;
   Bytes page;
   const IndexEntry* entry = store_.index.find_entry(request.version.key);
-  if (store_.is_complete() && entry != nullptr &&
+  if (store_.is_complete() && !store_.is_partly_applied() && entry != nullptr &&
       entry->write_index >= request.version.write_index) {
     response.version.write_index = entry->write_index;
     response.version.checksum = entry->page_checksum;
@@ -79,8 +79,8 @@ void PageGuard::handle_repair_response(const RepairMessage& response, Bytes payl
   const PageVersion& version = response.version;
   const auto repair = repairs_.find(version.key);
   const IndexEntry* entry = store_.index.find_entry(version.key);
-  if (repair == repairs_.end() || entry == nullptr || payload.size() != kPageSize ||
-      compute_crc32c(payload) != version.checksum) {
+  if (repair == repairs_.end() || entry == nullptr || store_.is_partly_applied() ||
+      payload.size() != kPageSize || compute_crc32c(payload) != version.checksum) {
     return;
   }
   Repair& pending = repair->second;
@@ -166,6 +166,13 @@ bool PageGuard::scrub_pages(std::uint64_t& page_budget) {
 bool PageGuard::is_repair_advancing() const {
   return !repairs_.empty() && context_.raft.get_running_time() - repair_progress_time_ <
                                   volume_tuning::kVerifyRepairTimeout;
+}
+
+bool PageGuard::has_unrepaired_page() const {
+  return std::ranges::any_of(repairs_, [&](const auto& item) {
+    return context_.raft.get_running_time() - item.second.start_time >=
+           volume_tuning::kVerifyRepairTimeout;
+  });
 }
 
 void PageGuard::start_verification() {

@@ -38,6 +38,8 @@ class PageGuard {
   // Repeats the requests of unfinished repairs.
   void request_repairs();
   [[nodiscard]] bool has_repairs() const { return !repairs_.empty(); }
+  // Returns whether no member has supplied a corrupt page for some time.
+  [[nodiscard]] bool has_unrepaired_page() const;
 
   // Checks the next pages, and subtracts them from `page_budget`. Returns true at the end of the
   // volume, and then starts over.

@@ -97,6 +97,9 @@ RunOptions draw_run_options(std::uint64_t seed) {
   cluster.node_count = random.draw_integer(3, cluster.has_root ? 7 : 5);
   cluster.tuning = draw_tuning(random);
   cluster.control_tuning = draw_control_tuning(random);
+  if (seed % 7 == 3) {
+    cluster.tuning.max_discarded_pages_per_poll = 1;
+  }
   if (seed % 3 != 0) {
     cluster.tuning.dormancy_delay = seed % 3 == 1 ? 1ms : 700ms;
     cluster.tuning.dormancy_refresh_interval = 5s;

@@ -1,25 +1,27 @@
 // Corrupt pages in large numbers, or together with a second fault.
+#include <gmock/gmock.h>
+
 #include "sim/scenarios/group_scenario.h"
+#include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
 namespace {
+
+// Flips a bit in each page that is filled with `value`.
+void corrupt_pages(SimulatedNode& node, char value) {
+  const std::string page(kPageSize, value);
+  for (MutableBytes bytes = node.get_segment(); !bytes.empty(); bytes = bytes.subspan(kPageSize)) {
+    if (to_string_view(bytes).starts_with(page)) {
+      bytes[1] ^= std::byte{1};
+    }
+  }
+}
 
 class CorruptPages : public testing::Test, protected GroupScenario {
  protected:
   CorruptPages()
       : GroupScenario({.segment_bytes = 128 * kMiB, .tuning = {.scrub_pages_per_second = 0}},
                       {.size_bytes = 24 * kMiB}) {}
-
-  // Flips a bit in each page that is filled with `value`.
-  static void corrupt_pages(SimulatedNode& node, char value) {
-    const std::string page(kPageSize, value);
-    for (MutableBytes bytes = node.get_segment(); !bytes.empty();
-         bytes = bytes.subspan(kPageSize)) {
-      if (to_string_view(bytes).starts_with(page)) {
-        bytes[1] ^= std::byte{1};
-      }
-    }
-  }
 };
 
 TEST_F(CorruptPages, AreAllRepairedByOneVerification) {
@@ -66,6 +68,38 @@ TEST_F(IrreparablePage, IsNeverServedAndAllowsARebuildOnceOverwritten) {
 
   EXPECT_TRUE(wait_until_rebuilt());
   EXPECT_EQ(read_text(4), "yyyy");
+}
+
+TEST_F(RootTest, APageThatIsCorruptOnEveryReplicaDegradesItsVolumeUntilItIsOverwritten) {
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  ASSERT_OK(writer.write_bytes(0, std::string(kPageSize, 'x')));
+  cluster.advance_time(2s);
+
+  for (SimulatedNode* node : get_voters(volume_id)) {
+    corrupt_pages(*node, 'x');
+  }
+
+  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_DEGRADED));
+  EXPECT_THAT(get_volume("volume").reason(), testing::HasSubstr("has a corrupt page"));
+  EXPECT_EQ(get_status().degraded_volume_count(), 1);
+  ASSERT_OK(writer.write_bytes(0, std::string(kPageSize, 'y')));
+  EXPECT_TRUE(wait_for_state("volume", control::VOLUME_HEALTHY));
+}
+
+// A dormant group has no ticks, which repeat the requests of a repair.
+TEST_F(RootTest, ACorruptPageOfADormantSealedVolumeIsRepaired) {
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
+  const Attachment writer = cluster.attach_writer(volume_id).value();
+  ASSERT_OK(writer.write_bytes(0, std::string(kPageSize, 'x')));
+  ASSERT_OK(writer.start_release(ReleaseAction::kSeal).wait_for_result());
+
+  for (SimulatedNode* node : get_voters(volume_id)) {
+    cluster.advance_time(15s);
+    corrupt_pages(*node, 'x');
+    EXPECT_TRUE(cluster.wait_until(
+        [&] { return node->get_data_plane()->get_counters().repaired_page_count == 1; }, 2s));
+  }
 }
 
 // A page that is merged with a corrupt one has another checksum until its repair.
@@ -141,24 +175,36 @@ TEST_F(CorruptLeader, CommitsWithAFollowerThatNeedsACopy) {
   node_b.start_daemon();
 }
 
-TEST_F(GroupTest, DISABLED_ServesAfterACorruptUncommittedEntry) {
+void check_corrupt_uncommitted_entry(GroupScenario& scenario, bool restarts_leader) {
   const std::string page(kPageSize, 'u');
-  ASSERT_OK(writer.write_bytes(0, "data"));
-  cluster.advance_time(1s);
-  node_b.stop_daemon();
-  node_c.stop_daemon();
-  writer.start_write(kPageSize, page);
-  cluster.advance_time(50ms);
-  const std::size_t offset = to_string_view(node_a.get_segment()).find(page);
+  ASSERT_OK(scenario.writer.write_bytes(0, "data"));
+  scenario.cluster.advance_time(1s);
+  scenario.node_b.stop_daemon();
+  scenario.node_c.stop_daemon();
+  scenario.writer.start_write(kPageSize, page);
+  scenario.cluster.advance_time(50ms);
+  const std::size_t offset = to_string_view(scenario.node_a.get_segment()).find(page);
   ASSERT_NE(offset, std::string_view::npos);
-  node_a.get_segment()[offset] ^= std::byte{1};
-  node_c.start_daemon();
-  cluster.advance_time(2s);
+  scenario.node_a.get_segment()[offset] ^= std::byte{1};
+  if (restarts_leader) {
+    scenario.node_a.crash_daemon();
+  }
+  scenario.node_c.start_daemon();
+  scenario.cluster.advance_time(2s);
 
-  EXPECT_EQ(read_text(4), "data");
+  EXPECT_EQ(scenario.read_text(4), "data");
 
-  node_b.start_daemon();
-  cluster.advance_time(20s);
+  scenario.node_b.start_daemon();
+  scenario.cluster.advance_time(20s);
+}
+
+TEST_F(GroupTest, ServesAfterACorruptUncommittedEntry) {
+  check_corrupt_uncommitted_entry(*this, /*restarts_leader=*/false);
+}
+
+// This is a known issue: the earlier daemon may have committed the entry.
+TEST_F(GroupTest, DISABLED_ServesAfterACorruptEntryOfAnEarlierDaemon) {
+  check_corrupt_uncommitted_entry(*this, /*restarts_leader=*/true);
 }
 
 }  // namespace

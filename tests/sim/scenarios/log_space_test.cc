@@ -56,5 +56,38 @@ TEST_F(LogSpace, IsNotTakenByVolumesWithoutAMajority) {
   EXPECT_OK(healthy_writer.start_write(0, data).wait_for_result(1s));
 }
 
+// Each loss is admitted half of the memory that the previous ones have left.
+TEST_F(LogSpace, IsNotTakenByManySeparateLossesOfAMajority) {
+  const std::string data(256 * kKiB, 'y');
+  const VolumeId healthy_id =
+      cluster.create_volume({.kind = VolumeKind::kBlock, .node_indexes = {0, 3, 4}}).value();
+  const Attachment healthy_writer = cluster.attach_writer(healthy_id).value();
+  std::vector<Attachment> failing_writers;
+  for (std::size_t index = 5; index < 5 + 2 * 30; index += 2) {
+    cluster.add_node();
+    cluster.add_node();
+    cluster.advance_time(10ms);
+    const VolumeOptions options{.kind = VolumeKind::kBlock, .node_indexes = {0, index, index + 1}};
+    failing_writers.push_back(
+        cluster.attach_writer(cluster.create_volume(options).value()).value());
+    ASSERT_OK(failing_writers.back().write_bytes(0, std::string(1 * kMiB, 'x')));
+  }
+  fill_node(1 * kMiB);
+
+  for (std::size_t index = 0; index < failing_writers.size(); ++index) {
+    cluster.get_node(5 + 2 * index).pause_host();
+    cluster.get_node(6 + 2 * index).pause_host();
+    for (int count = 0; count < 32; ++count) {
+      failing_writers[index].start_write(0, data);
+    }
+    cluster.advance_time(4s);
+    printf(
+        "%lu\n",
+        (unsigned long)cluster.get_node(0).get_data_plane()->get_segment_usage().used_bytes / 4096);
+  }
+
+  EXPECT_OK(healthy_writer.start_write(0, std::string(1 * kMiB, 'z')).wait_for_result(1s));
+}
+
 }  // namespace
 }  // namespace ramvol::sim
