@@ -21,7 +21,7 @@ The [earlier rule](../bugs/starved-leader-kept-its-volumes.md) needed ticks that
 | A saturated link counts as one retransmission timeout, and a leader with an overdue write resigns at once | Chosen: at most 5.1 s in 72 runs. The two were not measured separately |
 | That resignation alone | Elections by timeout in 3 of 96 runs of `CappedLink`. The leader's view of its followers' logs was old, its candidate lost, and after a timeout it won again with the longest log |
 | The follower that refuses such a candidate campaigns at once | Chosen: none in 72 runs of the three cases that had failed |
-| The root waits for the third replica of a creation | Only if that node is not slow and the root is not busy. The late replica made nodes suspect that had reported 0.3 s before |
+| The root waits for the third replica of a creation | Only if that node is not slow and the root is not busy. The late replica made nodes suspect that had reported 0.3 s before. That broke P1, and [is undone](../bugs/creation-returned-with-two-replicas.md) |
 
 **A wrong guess.** After the first version, one operation of the simulated `cap-node` waited for 60 s instead of 18 s, and the handovers were blamed. But the old code has 20 to 60 s on four other seeds.
 The rule that came of it stays for another reason: if the writer is behind the same link, a handover makes its data cross that link twice, and its renewals too.
@@ -41,7 +41,7 @@ The second run on 100 machines had neither the rule for saturated links nor the 
 Two later runs handed over the root group from a healthy machine in the first seconds of the burst, within a second of its delay reaching 40 ms. The successor then suspected 480 nodes.
 So below 90 ms the root leader now waits for 10 s. That rule has not run on those machines, and the suspicions after a failover under load remain.
 
-**Cost.** A sort of 16 numbers and a pass over the links, four times a second, and no packet. A handover of the root group makes every node open a new session. A volume whose creation did not wait has two replicas until the third node answers.
+**Cost.** A sort of 16 numbers and a pass over the links, four times a second, and no packet. A handover of the root group makes every node open a new session.
 
 ## What stands in the way
 

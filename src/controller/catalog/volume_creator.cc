@@ -28,25 +28,12 @@ namespace {
 constexpr Duration kPlanTime =
     1500ms;  // What a clone keeps of its time while it waits for a parent.
 
+constexpr Duration kBusyReportDelay = 2s;  // What a busy root waits longer for a late replica.
+
 bool has_observation(const PlacedReplica& replica) { return replica.observation.has_value(); }
 
 bool has_failed_node(const PlacedReplica& replica) {
   return !replica.observation && !replica.node->is_available();
-}
-
-// The leader and a majority suffice if the last node is up, and either it is slow or the root is
-// busy. That node still gets its creation, also in a later session.
-bool has_enough_replicas(const Volume& volume, bool is_root_busy, Time now) {
-  const auto is_awaited = [&](const PlacedReplica& replica) {
-    const Node& node = *replica.node;
-    return replica.is_destroyed() ||
-           (!replica.observation &&
-            (!node.is_connected() || (!is_root_busy && now >= node.slow_end_time)));
-  };
-  return has_observation(volume.replicas.front()) &&
-         std::ranges::count_if(volume.replicas, has_observation) >
-             std::ssize(volume.replicas) / 2 &&
-         std::ranges::none_of(volume.replicas, is_awaited);
 }
 
 // These checks apply only to a new volume, and so neither to a retry nor to `accepts_existing`.
@@ -194,7 +181,9 @@ void VolumeCreator::schedule_retry() {
 
 void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   const Time now = context_.runtime.get_time();
-  if (has_enough_replicas(volume, context_.is_busy(), now)) {
+  // Two replicas would not do: only this root could create the third, and a failover needs no root.
+  if (std::ranges::all_of(volume.replicas, has_observation) &&
+      std::ranges::none_of(volume.replicas, &PlacedReplica::is_destroyed)) {
     state_.update_volume(volume, [&] { volume.phase = control::PHASE_ACTIVE; });
     return;
   }
@@ -211,7 +200,11 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
   for (const PlacedReplica& replica : volume.replicas) {
     if (!replica.observation && is_overdue) {
       replica.node->slow_end_time = now + context_.tuning.slow_node_duration;
-      membership_.mark_suspect(*replica.node);
+      // A busy root is often late itself, and another plan would add to its load.
+      if (!context_.is_busy() ||
+          clock_.get_elapsed() >= *creation.report_deadline + kBusyReportDelay) {
+        membership_.mark_suspect(*replica.node);
+      }
     }
   }
   // Without an alternative, the plan waits for its node.

@@ -456,6 +456,37 @@ class BusyLeader : public testing::Test, protected GatewayScenario {
   Caller job = add_local_client();
 };
 
+// The parameter is the delay of the third replica's creation.
+class BusyCreation : public BusyLeader, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, BusyCreation, testing::Values(1s, 20s));
+
+TEST_P(BusyCreation, ReturnsWithThreeReplicasAndSuspectsOnlyAVeryLateNode) {
+  const Host* late_node = nullptr;
+  filter_control_messages([&](const Host&, const Host& target, const control::Envelope& envelope) {
+    if (late_node == nullptr && envelope.command().create_replica().replica_id() == 3) {
+      late_node = &target;
+      return FrameAction::kHold;
+    }
+    return FrameAction::kDeliver;
+  });
+  bool is_released = false;
+  cluster.get_scheduler().schedule_after(GetParam(), [&] {
+    is_released = true;
+    network.release_held_frames();
+  });
+
+  const VolumeId volume_id = create_as(job, {"volume", {kMiB}}).value().volume_id;
+
+  EXPECT_EQ(std::ranges::count_if(
+                cluster.get_nodes(),
+                [&](const SimulatedNode& node) { return node.get_status(volume_id).has_value(); }),
+            3);
+  EXPECT_EQ(is_released, GetParam() < 2s);
+  network.set_frame_filter({});
+  ASSERT_TRUE(cluster.wait_until([&] { return is_released; }, 30s));
+}
+
 TEST_F(BusyLeader, GetsAboutOneReportForEachNewReplica) {
   constexpr int kJobCount = 50;
   int report_count = 0;

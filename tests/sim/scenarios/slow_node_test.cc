@@ -178,12 +178,12 @@ class SlowNodeOfThree : public SlowNode {
   SlowNodeOfThree() : SlowNode(3) {}
 };
 
-TEST_F(SlowNodeOfThree, DelaysNeitherACreationNorADeletion) {
+TEST_F(SlowNodeOfThree, DelaysNeitherAWriteNorADeletion) {
   SimulatedNode& node = starve_root_follower();
+  const VolumeId volume_id = create_volume("volume").value().volume_id;
   node.pause_host();
   const SimulatedTime start_time = cluster.get_time();
 
-  const VolumeId volume_id = create_volume("volume").value().volume_id;
   const Attachment writer = cluster.attach_writer(volume_id).value();
   EXPECT_OK(writer.write_bytes(0, "data"));
   EXPECT_OK(writer.release_attachment());
@@ -195,22 +195,14 @@ TEST_F(SlowNodeOfThree, DelaysNeitherACreationNorADeletion) {
   EXPECT_TRUE(wait_until_settled());
 }
 
-TEST_F(SlowNodeOfThree, GetsTheReplicaWhoseCreationItHasMissed) {
+TEST_F(SlowNodeOfThree, HasItsReplicaWhenACreationReturns) {
   SimulatedNode& node = starve_root_follower();
-  filter_control_messages([&](const Host&, const Host& destination, const auto&) {
-    return &destination == &node ? FrameAction::kDrop : FrameAction::kDeliver;
-  });
+  node.pause_host();
+  cluster.get_scheduler().schedule_after(2s, [&] { node.resume_host(); });
+
   const VolumeId volume_id = create_volume("volume").value().volume_id;
-  const Attachment writer = cluster.attach_writer(volume_id).value();
-  ASSERT_OK(writer.write_bytes(0, "data"));
-  ASSERT_FALSE(node.get_status(volume_id));
 
-  node.cpu_costs = {};
-  node.crash_daemon();
-  network.set_frame_filter({});
-
-  ASSERT_TRUE(wait_for_state("volume", control::VOLUME_HEALTHY));
-  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(volume_id); }, 5s));
+  EXPECT_TRUE(node.get_status(volume_id));
 }
 
 }  // namespace
