@@ -12,16 +12,22 @@ Linux 6.1, 6.12 and 7.3.0 do not.
 | The write-back starts | Effect | Fix |
 |---|---|---|
 | After the mount has read the append | The volume is right until the next write-back of that page | Before the reply, `FUSE_NOTIFY_STORE` of those bytes from another thread. It raises the size first, so nothing zeroes them again |
-| Before | The request refers to the page, so the only copy is gone | If the bytes end with a zero and a write-back has ended inside a page, the append fails with `EINTR` |
+| Before | The request refers to the page, so the only copy is gone | If the bytes end with a zero and a write-back has ended inside a page, they are [read from the caller](#the-callers-buffer) |
 | After the reply, in a page that was not cached, or in a file that is mapped only then | The same as in the first row | That page's `FUSE_READ`, and an `O_RDWR` open, wait until a probe finds the new size in the kernel, for at most 12 s |
 
 Each such append costs two notifications. After SIGKILL of the mount, one that waits for a page's lock is never woken.
 
 Tests, with `--kernel latest`: `test_appends_survive_stores_to_earlier_records`, `test_append_survives_a_write_back_between_its_requests` and `test_append_survives_a_write_back_before_the_mount_reads_it`.
 
-## Still open: `EINTR`
+## The caller's buffer
 
-No reply makes the kernel copy the bytes again: a short write ends the call, and it rejects `ERESTARTSYS`. The case of the last test that does not retry is expected to fail.
+No reply makes the kernel copy the bytes again: a short write ends the call, and it rejects `ERESTARTSYS`. So such an append failed with `EINTR`, also on 7.3.0 if its own last byte was a zero.
+
+A probe now reads those bytes from the caller's buffer. The registers in /proc must show a `write` or one of its forms with exactly the length of the request, on a thread that is no worker of io_uring. The request is then that whole call.
+The read needs the caller's mmap lock, whose holder can be waiting for the append, so it ends after 1 s. The case `zero` of the last test fails without this, and `short` shows the restored bytes on 7.3.11.
+Beside two processes that stored into the last page and called `msync`, 4,742 of 41,411 appends under `--async` had failed, and now 0 of 34,747 did (one run of 15 s each on 7.3.0; half of the appends ended with a zero).
+
+**Still open.** Every other call gets `EINTR` as before, and loses nothing. No request of a split call shows its position in the buffer, and a wrong guess would store wrong bytes. The case `long` is expected to fail.
 
 ## A direct append stalled for 12 s
 

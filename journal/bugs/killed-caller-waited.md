@@ -11,9 +11,12 @@
 
 The delay keeps the usual order, in which a killed process ends after its last change is acknowledged. A process that exits normally still waits for its `close`.
 
-A reader also fails a waiting open or lookup, and releases the file once the volume answers (`mount/reader/killable_requests.h`). `test_caller_that_is_killed_in_an_open_exits_during_an_outage` shows the open. No test shows the lookup.
+A reader also fails a waiting open or lookup, and releases the file once the volume answers (`mount/killable_requests.h`). `test_caller_that_is_killed_in_an_open_exits_during_an_outage` shows the open.
 
-**Limits.** On a writer, a lookup, an open, a refused change, a change that waits for an inherited page, and the repair of a killed write still wait for their timeout. So does a caller outside the mount's PID namespace, whose requests name no thread.
+Every mount now uses that for its lookups, and a writer releases a refused change like an accepted one. A killed lookup of a file handle had stayed for 7.7 s, and a killed `fallocate` that did not fit stayed until its timeout had failed the mount.
+`test_caller_that_is_killed_in_a_lookup_exits_during_an_outage` and the case `refusal` fail without this.
+
+**Limits.** On a writer, an open that waits for a page store, a change that waits for an inherited page, and the repair of a killed write still wait for their timeout. So does a caller outside the mount's PID namespace, whose requests name no thread.
 
 **libfuse.** Version 3.18.3 disables `fuse_session_custom_io` by default. The session needs it to see each reply, and to add two flags to that of `FUSE_INIT`. CMake now refuses that version.
 

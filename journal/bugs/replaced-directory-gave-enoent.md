@@ -34,13 +34,28 @@ The old tree can also still exist without the name, or have been reached through
 
 **Tests.** `test_walk_in_a_replaced_and_emptied_directory_succeeds`, `test_walk_through_a_replaced_link_succeeds` and `test_missing_name_gives_enoent_while_two_trees_are_exchanged`.
 
-## Open
+A replaced link that kept a name, as after `RENAME_EXCHANGE`, [caused no retry](reviewed-tests-of-0.5.0.md). The tracker now keeps the name by which the thread has found each link, and retries if that name has changed.
 
-A replaced link that keeps a name causes no retry, so that case of `test_walk_through_a_replaced_link_succeeds` is [expected to fail](reviewed-tests-of-0.5.0.md).
+## ext4 does the same
+
+The kernel's walk is not atomic on any file system. One process replaced `current` and removed the old tree in a loop, and another called `stat` on `current/file` for 5 s (local ext4, Linux 7.3.0, one run each).
+
+| Replaced | Further `/.` in the path | Calls | `ENOENT` |
+|---|---|---|---|
+| A symbolic link | 0 | 1,576,251 | 16 |
+| A symbolic link | 1,000 | 273,931 | 45 |
+| A directory | 0 or 1,000 | 2,914,500 | 0 |
+| A directory, reached through `/proc/self/cwd` | 0 | 1,944,657 | 0 |
+| A directory, reached through `/proc/self/cwd` | 1,000 | 407,725 | 24 |
+
+A walk under RCU starts again if a directory has moved, so a directory needs two replacements there, as on a reader. The link in /proc ends that mode, and so does any FUSE request. The docs promise a retry only on a reader.
+
+## Open
 
 If the repeated walk meets another replacement, the call gives `ESTALE` or `ENOENT`, because the kernel repeats an `open` only once (`test_exchanged_directory_always_exists`).
 No fix was built. The repeated walk would need one version of the tree, but the kernel's cached names are shared by all threads, and the writer waits for their update.
 
-The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. No fix was tried there. On tmpfs, none of 1.7 million calls failed.
+The writer's own mount has the second race too: 10 of 17,574 calls for `current/bin`. That is the race of ext4 in a slower walk. No reply can close it: the kernel fails a lookup in a directory that it has removed without a request.
+The only request before that is the same `FUSE_GETATTR` as that of `fstat`, which is never repeated, and [must succeed](removed-directory-had-no-status.md).
 
 **Unexplained.** On emulated Linux 6.1, `test_removal_of_the_parent_causes_no_second_retry` failed in 2 of 2 runs: the first `fstat` of the removed directory gave `ENOENT`, not `ESTALE`. It passes on 6.12 and 7.3.

@@ -24,4 +24,3 @@ Each verdict here is from reading `fs/fuse` of Linux 6.1.197, 6.12.124 and the d
 | | Always zero with the notification that raises the size | The kernel raises the size before it takes the page's lock, so it would erase the store of a correct program that has seen the size |
 | On Linux 6.1, a write after a gap leaves such stores visible | Zero the gap during `FUSE_WRITE` | That request can hold the page's lock, and that kernel's `FUSE_NOTIFY_RETRIEVE` does not tell whether it does |
 | A mapping keeps a killed write under a lease, and probes raise inotify events | Notifications in place of probes | They drop pinned pages, which turns a wrong answer into a loss |
-| An append fails with `EINTR` | Copy the zeroed bytes from the caller's buffer | The registers in /proc do not prove which call waits, and the zeroed bytes cannot confirm it. The error loses nothing |

@@ -164,16 +164,23 @@ bool FileSystem::needs_confirmation(const Caller& caller) const {
   return options_.mode == WriterMode::kStrict && !caller.has_confirmed;
 }
 
+void FileSystem::await_confirmation(Callback<void> callback) {
+  if (const Result<void> state = check_failure();
+      !state || options_.mode >= WriterMode::kWriteBack) {
+    callback(state);
+  } else if (options_.mode == WriterMode::kLeaseReads) {
+    await_changes(std::move(callback));
+  } else {
+    writer_->confirm_tree(std::move(callback));
+  }
+}
+
 template <typename T>
 void FileSystem::reply_when_confirmed(FileResult<T> result, FileCallback<T> callback) {
-  if (const Result<void> state = check_failure(); !state) {
-    callback(to_file_error(state.error()));
-  } else if (options_.mode >= WriterMode::kWriteBack) {
+  if (options_.mode >= WriterMode::kWriteBack && check_failure()) {  // Allocates nothing.
     callback(std::move(result));
-  } else if (options_.mode == WriterMode::kLeaseReads) {
-    await_changes(bind_result(std::move(result), std::move(callback)));
   } else {
-    writer_->confirm_tree(bind_result(std::move(result), std::move(callback)));
+    await_confirmation(bind_result(std::move(result), std::move(callback)));
   }
 }
 
@@ -257,7 +264,8 @@ void FileSystem::complete_change(const Caller& caller, const FileResult<Commit>&
   const FileResult<FileStatus> status =
       commit.map([](const Commit& value) { return value.status; });
   if (writer_ && (!commit || commit->is_empty)) {
-    reply_when_confirmed(status, std::move(callback));
+    await_confirmation(
+        waiting_calls_.add_call(caller.thread_id, bind_result(status, std::move(callback))));
   } else if (!writer_ || (is_deferred(caller, options_.mode) && writer_->defer_changes())) {
     callback(status);
   } else {

@@ -213,6 +213,7 @@ class FileSystem {
   void fail_page_save(const Extent& range, int error);
   void read_as_reader(const Extent& range, ReadPriority priority, FileCallback<Bytes> callback);
   Result<void> start_writer();
+  void await_confirmation(Callback<void> callback);
   template <typename T>
   void reply_when_confirmed(FileResult<T> result, FileCallback<T> callback);
   [[nodiscard]] bool needs_confirmation(const Caller& caller) const;

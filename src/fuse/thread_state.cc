@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <string>
 #include <thread>
@@ -79,6 +80,21 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running) {
                  consume_register(call.stack_pointer)
              ? std::optional(call)
              : std::nullopt;
+}
+
+std::vector<iovec> read_write_buffers(pid_t thread_id, const SystemCall& call) {
+  const iovec argument{std::bit_cast<void*>(call.arguments[1]), call.arguments[2]};
+  std::vector<iovec> buffers;
+  if (call.number == SYS_write || call.number == SYS_pwrite64) {
+    buffers = {argument};
+  } else if (call.number == SYS_writev || call.number == SYS_pwritev ||
+             call.number == SYS_pwritev2) {
+    buffers.resize(std::min<std::size_t>(argument.iov_len, UIO_MAXIOV));
+    const iovec destination{buffers.data(), buffers.size() * sizeof(iovec)};
+    const iovec source{argument.iov_base, destination.iov_len};
+    process_vm_readv(thread_id, &destination, 1, &source, 1, 0);  // Else they stay empty.
+  }
+  return buffers;
 }
 
 std::optional<OpenFileState> read_open_file(pid_t thread_id, int descriptor) {

@@ -8,11 +8,13 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace ramvol {
 
@@ -29,6 +31,10 @@ struct SystemCall {
 // while a thread returns from another call. `is_running` is set if the thread got no CPU to begin
 // its wait.
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool* is_running = nullptr);
+
+// Returns the buffers of `call` if that is a write() or one of its other forms. Reads the caller's
+// memory.
+std::vector<iovec> read_write_buffers(pid_t thread_id, const SystemCall& call);
 
 struct OpenFileState {
   std::uint64_t position = 0;

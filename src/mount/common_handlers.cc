@@ -17,8 +17,13 @@ constexpr std::string_view kTrustedPrefix = "trusted.";
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   const Caller caller{.has_confirmed = !is_handle_lookup(name)};
+  KillableRequests& requests = request.get_backend().killable_requests;
   request.get_file_system().look_up_entry(caller, {parent_id, name},
-                                          [request](const FileResult<FileStatus>& status) {
+                                          [request, &requests, id = requests.add_request(handle)](
+                                              const FileResult<FileStatus>& status) {
+                                            if (!requests.remove_request(id)) {
+                                              return;
+                                            }
                                             if (status) {
                                               request.reply_entry(*status);
                                             } else if (status.error() == ENOENT) {

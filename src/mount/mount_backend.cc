@@ -39,6 +39,10 @@ Result<void> MountBackend::mount_directory(const fuse_lowlevel_ops& operations,
   session_options.source_suffix = options.source_suffix;
   session_options.table_events = options.table_events;
   session_options.request_observer = options.request_observer;
+  session_options.kill_handler = [this](pid_t thread_id) {
+    killable_requests.fail_request(thread_id);
+    file_system->get_waiting_calls().release_call(thread_id);
+  };
   session_options.is_read_only = !file_system->is_writer();
   Result<std::unique_ptr<FuseSession>> mounted =
       FuseSession::mount(loop, session_options, operations, this, affinity);

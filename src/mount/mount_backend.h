@@ -11,6 +11,7 @@
 #include "fs/file_system.h"
 #include "fs/prefetch/prefetcher.h"
 #include "fuse/fuse_session.h"
+#include "mount/killable_requests.h"
 #include "mount/mount_options.h"
 #include "os/background_close.h"
 
@@ -77,6 +78,7 @@ class MountBackend {
   const CacheTimeouts cache_timeouts;
   BackgroundClose root_reference;  // Outlives `session`. See defer_teardown().
   std::unique_ptr<FuseSession> session;
+  KillableRequests killable_requests;
   std::unique_ptr<Prefetcher> prefetcher;
   std::unique_ptr<FileSystem> file_system;
 

@@ -12,13 +12,16 @@ from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.mappings import wait_until_blocked_in
 from harness.processes import kill_processes
+from harness.system_calls import LIBC, close_on_exit
 from harness.waiting import assert_duration_below
+from test_file_handles import encode_handle
 
 CALLS = {
     "stat": lambda path, descriptor: os.stat(path),
     "write": lambda path, descriptor: os.write(descriptor, b"new"),
     "fsync": lambda path, descriptor: (os.write(descriptor, b"new"), os.fsync(descriptor)),
     "close": lambda path, descriptor: (os.write(descriptor, b"new"), os.close(descriptor)),
+    "refusal": lambda path, descriptor: os.posix_fallocate(descriptor, 0, 1 << 40),
 }
 
 
@@ -40,6 +43,7 @@ def start_waiting_call(call):
     ("stat", (), signal.SIGKILL),
     ("write", (), signal.SIGKILL),
     ("write", (), signal.SIGTERM),
+    ("refusal", (), signal.SIGKILL),
     ("close", ("--write-back",), signal.SIGKILL),
     ("fsync", ("--async",), signal.SIGKILL),
 ], ids=str)
@@ -56,9 +60,28 @@ def test_killed_caller_exits_during_an_outage(cluster, writer, reader, call_name
             os.kill(pid, signal_number)
             assert wait_for_exit_code(pid) == -signal_number
         os.fsync(file.fileno())
-    expected_data = b"" if call_name == "stat" else b"new"
+    expected_data = b"" if call_name in ("stat", "refusal") else b"new"
     assert path.read_bytes() == (reader.path / "file").read_bytes() == expected_data
     assert writer.stop() == 0
+
+
+@requires_root
+def test_caller_that_is_killed_in_a_lookup_exits_during_an_outage(cluster, writer):
+    """No other request precedes the lookup of a file handle."""
+    (writer.path / "file").write_bytes(b"data")
+    handle = encode_handle(writer.path / "file")
+    assert writer.stop() == 0
+    with mount_volume(cluster, "files") as successor:
+        with (
+            close_on_exit(os.open(successor.path, os.O_RDONLY)) as root,
+            cluster.pause_daemons(*cluster.get_replica_nodes("files")),
+        ):
+            pid = start_waiting_call(lambda: LIBC.open_by_handle_at(root, handle, os.O_RDONLY))
+            with assert_duration_below(4, "the exit"):  # Half of the call's timeout.
+                os.kill(pid, signal.SIGKILL)
+                assert wait_for_exit_code(pid) == -signal.SIGKILL
+        assert (successor.path / "file").read_bytes() == b"data"
+        assert successor.stop() == 0
 
 
 @pytest.mark.long_fault

@@ -13,7 +13,6 @@ from harness.call_generator import RENAME_EXCHANGE
 from harness.files import assert_errno
 from harness.forked_calls import repeat_in_processes
 from harness.guest import scale_count
-from harness.known_issues import mark_known_issue
 from harness.processes import pause_processes
 from harness.system_calls import AT_FDCWD, LIBC, close_on_exit
 from harness.waiting import wait_until
@@ -153,10 +152,7 @@ def test_missing_name_gives_enoent_while_two_trees_are_exchanged(writer, reader)
 
 
 @parametrize_path_call
-@pytest.mark.parametrize("unlinks_old_link", [True, pytest.param(False, marks=mark_known_issue(
-    "a path gives ENOENT if its replaced link keeps a name, and its target is removed in the call",
-    failure="/./file'",
-))])
+@pytest.mark.parametrize("unlinks_old_link", [True, False])
 def test_walk_through_a_replaced_link_succeeds(writer, reader, call, unlinks_old_link):
     def remove_old_tree(link):
         if unlinks_old_link:

@@ -27,6 +27,7 @@ from harness.system_calls import KERNEL_VERSION, LIBC
 from harness.waiting import assert_duration_below
 
 PAGE_SIZE = 4096
+LONG_SUFFIX = b"suf\0" * 256 * 1024  # With it, a write takes more than one request.
 
 
 def limit_background_requests(cluster, mount, limit):
@@ -279,16 +280,29 @@ def test_killed_write_keeps_the_stores_in_its_page(cluster, writer):
     assert {data[:100] for data in read_saved_files(cluster, *names)} == {b"\1" * 100}
 
 
-@pytest.mark.parametrize("retries_eintr", [True, pytest.param(False, marks=mark_known_issue(
-    "only on kernels whose write-back zeroes a page beyond the size, such as Linux 7.2 and 7.3.11, "
-    "a write-back of its first page makes an append fail with EINTR", failure="== [0, 0]"
-))])
-def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer, retries_eintr):
+@pytest.mark.parametrize("suffix, retries_eintr", [
+    pytest.param(b"", False, id="short"),
+    pytest.param(b"\0", False, id="zero"),
+    pytest.param(LONG_SUFFIX, True, id="long-retry"),
+    pytest.param(LONG_SUFFIX, False, id="long", marks=mark_known_issue(
+        "a write-back of its first page makes an append of several requests fail with EINTR",
+        failure="== [0, 0]"
+    )),
+])
+def test_append_survives_a_write_back_before_the_mount_reads_it(
+    cluster, writer, suffix, retries_eintr
+):
+    """The mount cannot tell a zero at the end of the page from one that the kernel has written."""
+
     def append_data(source):
         if retries_eintr:
-            log.write(source)
+            os.writev(log.fileno(), [source, suffix])
         else:
-            assert LIBC.write(log.fileno(), (ctypes.c_char * 4).from_buffer(source), 4) == 4
+            buffers = (ctypes.c_char * 4).from_buffer(source), ctypes.create_string_buffer(suffix)
+            vector = (ctypes.c_size_t * 4)(
+                ctypes.addressof(buffers[0]), 4, ctypes.addressof(buffers[1]), len(suffix)
+            )
+            assert LIBC.writev(log.fileno(), vector, 2) == 4 + len(suffix)
 
     def store_and_unmap():
         mapping[:1] = b"H"  # Waits for the paused mount if the fault starts a write-back.
@@ -301,9 +315,10 @@ def test_append_survives_a_write_back_before_the_mount_reads_it(cluster, writer,
             with pause_writer_after_copy(cluster, writer, b"tail", append_data) as pid:
                 unmap_pid = fork_call(store_and_unmap)
                 time.sleep(1)
-            assert [wait_for_exit_code(pid), wait_for_exit_code(unmap_pid)] == [0, 0]
+                writer.process.resume()  # The source must stay readable.
+                assert [wait_for_exit_code(pid), wait_for_exit_code(unmap_pid)] == [0, 0]
         os.fsync(log.fileno())
-    assert read_saved_files(cluster, "log") == [b"Headtail"]
+    assert read_saved_files(cluster, "log") == [b"Headtail" + suffix]
 
 
 def test_appends_survive_stores_to_earlier_records(cluster, writer):

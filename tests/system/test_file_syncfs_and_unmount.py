@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import psutil
 import pytest
 
 from harness.files import MIB, assert_errno, requires_root
@@ -19,7 +20,9 @@ from harness.front_ends import is_mounted, mount_volume
 from harness.guest import KERNEL_PARAMETERS, requires_guest
 from harness.known_issues import mark_known_issue
 from harness.mappings import map_without_descriptor
-from harness.processes import is_alive, kill_processes, pause_processes, read_thread_files
+from harness.processes import (
+    block_thread, is_alive, kill_processes, pause_processes, read_thread_files
+)
 from harness.programs import run_command
 from harness.system_calls import KERNEL_VERSION, LIBC, check_result, close_on_exit
 from harness.waiting import wait_until
@@ -33,10 +36,6 @@ requires_block_mounts = pytest.mark.skipif(
     not HAS_BLOCK_MOUNTS, reason="needs Linux 6.18 and loop devices"
 )
 asynchronous = pytest.mark.parametrize("mount_options", [("--async",)], ids="".join)
-skips_early_stores = mark_known_issue(
-    "a congested syncfs of a detached mount can skip the stores to a file that was just opened",
-    failure="== b'store'",
-)
 
 
 def call_syncfs(path):
@@ -50,6 +49,16 @@ def congest_connection(writer):
     connection_id = os.major(device) << 20 | os.minor(device)
     run_command("unshare", "--mount", "sh", "-ec", "mount -t fusectl none /mnt;"
                 f"echo 0 > /mnt/{connection_id}/congestion_threshold")
+
+
+def list_probe_threads(process):
+    """Only those have a socket and lack /dev/fuse in their descriptor tables."""
+
+    def is_probe(thread_id):
+        targets = list(map(os.readlink, Path(f"/proc/{thread_id}/fd").iterdir()))
+        return "/dev/fuse" not in targets and any(name.startswith("socket:") for name in targets)
+
+    return [thread.id for thread in process.threads() if is_probe(thread.id)]
 
 
 SAVING_CALLS = {
@@ -226,7 +235,7 @@ def test_syncfs_breaks_no_write_lease(writer):
 
 @requires_block_mounts
 @asynchronous
-@pytest.mark.parametrize("waits_for_probe", [True, pytest.param(False, marks=skips_early_stores)])
+@pytest.mark.parametrize("waits_for_probe", [True, False])
 def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader, waits_for_probe):
     congest_connection(writer)
     with open(writer.path / "file", "w+b", buffering=0) as file:
@@ -246,28 +255,43 @@ def test_syncfs_saves_the_stores_of_a_detached_mount(writer, reader, waits_for_p
 
 @requires_block_mounts
 @asynchronous
-@skips_early_stores
-def test_syncfs_saves_the_stores_to_a_file_opened_after_a_lazy_unmount(writer, reader):
+@pytest.mark.parametrize("creation_flag", [0, os.O_CREAT])
+def test_syncfs_saves_the_stores_to_a_file_opened_after_a_lazy_unmount(
+    writer, reader, creation_flag
+):
+    """The probe that this open starts gets no CPU for a while."""
+
+    def save_store():
+        descriptor = os.open(name, os.O_RDWR | creation_flag, dir_fd=directory)
+        if creation_flag:
+            os.write(descriptor, bytes(4096))
+        mapping = mmap.mmap(descriptor, 5)
+        mapping[:] = b"store"
+        check_result(LIBC.syncfs(descriptor))
+        writer.process.suspend()  # Before the exit writes the page back.
+
+    name = "new" if creation_flag else "file"
     congest_connection(writer)
     (writer.path / "file").write_bytes(bytes(5))
     call_syncfs(writer.path)
     with close_on_exit(os.open(writer.path, os.O_RDONLY)) as directory:
         SAVING_CALLS["lazy_umount"](writer.path)
         time.sleep(0.3)  # An idle probe keeps its mount for 100 ms.
-        with (
-            close_on_exit(os.open("file", os.O_RDWR, dir_fd=directory)) as descriptor,
-            mmap.mmap(descriptor, 0) as mapping,
-        ):
-            mapping[:] = b"store"
-            check_result(LIBC.syncfs(descriptor))
-            with pause_processes([writer.process]):
-                assert (reader.path / "file").read_bytes() == b"store"
+        with contextlib.ExitStack() as stack:
+            for thread_id in list_probe_threads(writer.process):
+                stack.enter_context(block_thread(thread_id))
+            pid = fork_call(save_store)
+            time.sleep(0.3)
+        try:
+            wait_until(lambda: writer.process.status() == psutil.STATUS_STOPPED, "syncfs returned")
+            assert (reader.path / name).read_bytes()[:5] == b"store"
+        finally:
+            writer.process.resume()
+            assert wait_for_exit_code(pid) == 0
 
 
 @requires_block_mounts
 @asynchronous
-@mark_known_issue("syncfs reads /proc/locks again and again if many files are locked",
-                  failure="< 3 * unlocked_seconds")
 def test_locks_do_not_slow_syncfs(writer, is_full_size):
     def measure_syncfs():
         start_time = time.monotonic()

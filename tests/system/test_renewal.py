@@ -1,32 +1,13 @@
 """A mount's attachment is renewed whatever the mount's own thread is doing."""
 
-import contextlib
-import ctypes
 import os
 import time
 
 from harness.front_ends import mount_volume
+from harness.processes import block_thread
 from harness.programs import assert_error
 
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 BLOCKED_SECONDS = 10.5  # An attachment that is not renewed lapses after 9.5 s.
-
-
-def call_ptrace(request, thread_id):
-    libc = ctypes.CDLL(None, use_errno=True)
-    assert libc.ptrace(request, thread_id, None, None) == 0, os.strerror(ctypes.get_errno())
-
-
-@contextlib.contextmanager
-def block_thread(thread_id):
-    """Stop one thread. SIGSTOP would stop all threads of its process."""
-    call_ptrace(PTRACE_SEIZE, thread_id)
-    try:
-        call_ptrace(PTRACE_INTERRUPT, thread_id)
-        os.waitpid(thread_id, 0)
-        yield
-    finally:
-        call_ptrace(PTRACE_DETACH, thread_id)
 
 
 def test_attachment_outlives_a_blocked_mount_thread_and_a_daemon_restart(cluster, tmp_path):

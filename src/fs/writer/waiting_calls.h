@@ -1,4 +1,5 @@
-// The calls that only wait for the acknowledgement of changes that are in the tree already.
+// The calls that only wait for the acknowledgement of changes that are in the tree already, or for
+// the confirmation of a refusal.
 //
 // The call of a killed thread never returns, so it acknowledges nothing and need not wait. Its
 // change stays in flight like a deferred one, and every later query waits for it as before.

@@ -1,5 +1,6 @@
 #include "mount/kernel_workarounds/append_guard.h"
 
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,12 +8,40 @@
 #include <thread>
 #include <utility>
 
+#include "fuse/thread_state.h"
+
 namespace ramvol {
 namespace {
 
 // The append can wait for a failover, or for the withheld page if its buffer maps that.
 constexpr Duration kAppendTimeout = 12s;
+// The holder of the caller's mmap lock can be waiting for the append.
+constexpr Duration kBufferTimeout = 1s;
 constexpr Duration kAppendPollInterval = 200us;
+
+// Fills `output` from `offset` in the data of the thread's call, which must write `length` bytes. A
+// request of that length is the whole call. A worker of io_uring has no stack pointer, and shows
+// the other registers of the thread that created it. Waits for the thread's mmap lock.
+int read_written_bytes(pid_t thread_id, std::size_t length, std::size_t offset,
+                       MutableBytes output) {
+  bool is_running = false;
+  const std::optional<SystemCall> call = read_system_call(thread_id, &is_running);
+  if (!call || call->stack_pointer == 0) {
+    return is_running ? EAGAIN : EINTR;
+  }
+  std::vector<iovec> sources;
+  std::size_t call_length = 0;
+  for (const auto& [base, size] : read_write_buffers(thread_id, *call)) {
+    const std::size_t skipped_length = std::min(size, offset - std::min(offset, call_length));
+    sources.push_back({static_cast<char*>(base) + skipped_length, size - skipped_length});
+    call_length += size;
+  }
+  const iovec destination{output.data(), output.size()};
+  return call_length == length && process_vm_readv(thread_id, &destination, 1, sources.data(),
+                                                   sources.size(), 0) == std::ssize(output)
+             ? 0
+             : EINTR;
+}
 
 // Returns the part of `range` that is beyond `file_size`, in the page of that size.
 Extent get_appended_tail(const Extent& range, std::uint64_t file_size) {
@@ -51,25 +80,53 @@ void AppendGuard::write_file(const Caller& caller, const Extent& range, Bytes da
                                          .data = {data.begin(), data.end()},
                                          .callback = callback,
                                          .tail_offset = tail.offset};
-  append.tail = Bytes(append.data).subspan(tail.offset - range.offset, tail.length);
+  append.tail = MutableBytes(append.data).subspan(tail.offset - range.offset, tail.length);
   session_.retrieve_bytes({inode_id, size - 1, 1}, [=, this](Bytes last_byte) {
-    commit_append(inode_id, !last_byte.empty());
+    check_append(inode_id, !last_byte.empty());
   });
 }
 
-// The kernel zeroes up to the end of the page, so intact data that ends with a zero is refused too.
-void AppendGuard::commit_append(InodeId inode_id, bool is_page_unlocked) {
+// The kernel zeroes up to the end of the page, so intact data that ends with a zero is suspect too.
+void AppendGuard::check_append(InodeId inode_id, bool is_page_unlocked) {
   Append& append = appends_.at(inode_id);
   if (session_.is_unmounted()) {
     complete_append(inode_id, tl::unexpected(ENOTCONN));
-    return;
+  } else if (is_page_unlocked && append.tail.back() == std::byte{0} &&
+             kernel_inodes_.get_inode(inode_id).last_page_write_back.follows_query(
+                 append.caller.thread_id)) {
+    append.original_tail = std::make_shared<std::vector<std::byte>>(append.tail.size());
+    append.deadline = loop_.get_time() + kBufferTimeout;
+    restore_tail(inode_id);
+  } else {
+    commit_append(inode_id, is_page_unlocked);
   }
-  if (is_page_unlocked && append.tail.back() == std::byte{0} &&
-      kernel_inodes_.get_inode(inode_id).last_page_write_back.follows_query(
-          append.caller.thread_id)) {
-    complete_append(inode_id, tl::unexpected(EINTR));
-    return;
-  }
+}
+
+void AppendGuard::restore_tail(InodeId inode_id) {
+  const Append& append = appends_.at(inode_id);
+  probes_.submit_task(
+      [thread_id = append.caller.thread_id, length = append.data.size(),
+       offset = append.tail_offset - append.offset, tail = append.original_tail](
+          InodeProbe& /*probe*/) { return read_written_bytes(thread_id, length, offset, *tail); },
+      [this, inode_id, tail = append.original_tail](int error) {
+        const auto entry = appends_.find(inode_id);
+        if (entry == appends_.end() || entry->second.original_tail != tail) {
+          return;  // It has timed out.
+        }
+        if (error == EAGAIN) {
+          restore_tail(inode_id);
+        } else if (error != 0) {
+          complete_append(inode_id, tl::unexpected(EINTR));
+        } else {
+          entry->second.deadline = kNever;
+          copy_bytes(*tail, entry->second.tail.data());
+          commit_append(inode_id, /*is_page_unlocked=*/true);
+        }
+      });
+}
+
+void AppendGuard::commit_append(InodeId inode_id, bool is_page_unlocked) {
+  Append& append = appends_.at(inode_id);
   file_system_.write_file(append.caller, inode_id, append.offset, append.data,
                           [=, this, &append](const FileResult<FileStatus>& result) {
                             if (!result || !is_page_unlocked ||
@@ -151,7 +208,7 @@ void AppendGuard::await_kernel_size(InodeId inode_id, Time deadline,
       FileProbes::Dependency::kNothing);
 }
 
-void AppendGuard::poll() {
+Time AppendGuard::poll() {
   thread_->poll();
   while (!accepted_ids_.empty() && thread_->is_idle()) {
     const InodeId inode_id = accepted_ids_.front();
@@ -166,6 +223,13 @@ void AppendGuard::poll() {
           complete_append(inode_id, status);
         });
   }
+  const auto first = std::ranges::min_element(
+      appends_, {}, [](const auto& entry) { return entry.second.deadline; });
+  const Time deadline = first == appends_.end() ? kNever : first->second.deadline;
+  if (deadline != kNever && loop_.get_time() >= deadline) {
+    complete_append(first->first, tl::unexpected(EINTR));
+  }
+  return deadline;
 }
 
 }  // namespace ramvol

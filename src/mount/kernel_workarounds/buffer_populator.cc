@@ -1,6 +1,5 @@
 #include "mount/kernel_workarounds/buffer_populator.h"
 
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <climits>
@@ -30,18 +29,7 @@ int read_remote_pages(pid_t thread_id, std::uint64_t address, std::uint64_t end_
 }
 
 int read_remote_buffers(pid_t thread_id, const SystemCall& call) {
-  const iovec argument{std::bit_cast<void*>(call.arguments[1]), call.arguments[2]};
-  std::vector<iovec> buffers;
-  if (call.number == SYS_write || call.number == SYS_pwrite64) {
-    buffers = {argument};
-  } else if (call.number == SYS_writev || call.number == SYS_pwritev ||
-             call.number == SYS_pwritev2) {
-    buffers.resize(std::min<std::size_t>(argument.iov_len, UIO_MAXIOV));
-    const iovec destination{buffers.data(), buffers.size() * sizeof(iovec)};
-    const iovec source{argument.iov_base, destination.iov_len};
-    process_vm_readv(thread_id, &destination, 1, &source, 1, 0);  // Else they stay empty.
-  }
-  for (const auto& [base, length] : buffers) {
+  for (const auto& [base, length] : read_write_buffers(thread_id, call)) {
     const auto address = std::bit_cast<std::uint64_t>(base);
     const std::size_t written_length = std::min<std::size_t>(length, INT_MAX);
     if (const int error = read_remote_pages(thread_id, address, address + written_length);

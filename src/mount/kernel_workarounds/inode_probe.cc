@@ -15,7 +15,6 @@
 
 #include "base/error.h"
 #include "mount/kernel_workarounds/page_residency.h"
-#include "mount/kernel_workarounds/write_lease.h"
 
 namespace ramvol {
 namespace {
@@ -124,6 +123,7 @@ int InodeProbe::run_task(const std::function<int(InodeProbe&)>& task) {
 }
 
 int InodeProbe::close_descriptors() {
+  shares_handle_ = false;
   keeps_private_directory_ = false;
   access_.unshare_handle(std::exchange(shared_handle_path_, {}));
   kept_directory_.reset();
@@ -196,10 +196,14 @@ int InodeProbe::open_private_directory() {
   return 0;
 }
 
+void InodeProbe::share_handle() {
+  shared_handle_path_ = access_.share_handle((*handle_)->get());
+  shares_handle_ = true;
+}
+
 int InodeProbe::keep_private_directory() {
   const int error = open_private_directory();
   if (error == 0 && !keeps_private_directory_) {
-    shared_handle_path_ = access_.share_handle((*handle_)->get());
     keeps_private_directory_ = true;
     kept_directory_ = std::exchange(private_directory_, std::nullopt);
   }
@@ -242,26 +246,26 @@ int InodeProbe::use_open_file(InodeId inode_id, absl::FunctionRef<int(int descri
   return file ? action(file->get()) : file.error();
 }
 
-int InodeProbe::check_write_lease(InodeId inode_id, const std::string* lock_table) {
+int InodeProbe::check_write_lease(InodeId inode_id, const WriteLeases* leases) {
   const FileResult<ThreadDescriptor> file = open_writer_inode(inode_id, O_PATH);
   if (!file) {
     return file.error();
   }
-  return has_write_lease(file->get(), lock_table != nullptr ? *lock_table : read_lock_table())
-             ? EAGAIN
-             : 0;
+  const bool has_lease = leases != nullptr ? leases->contains_file(file->get())
+                                           : WriteLeases().contains_file(file->get());
+  return has_lease ? EAGAIN : 0;
 }
 
 int InodeProbe::write_back_file(InodeId inode_id) {
-  return write_back_unleased_file(inode_id, read_lock_table()) == 0 ? 0 : write_back_pages();
+  return write_back_unleased_file(inode_id, WriteLeases()) == 0 ? 0 : write_back_pages();
 }
 
-int InodeProbe::write_back_unleased_file(InodeId inode_id, const std::string& lock_table) {
+int InodeProbe::write_back_unleased_file(InodeId inode_id, const WriteLeases& leases) {
   const auto write_back = [](int descriptor) {
     const int error = write_dirty_pages(descriptor, /*offset=*/0, kMaxFileBytes);
     return error == 0 ? refresh_status(descriptor) : error;
   };
-  const int error = check_write_lease(inode_id, &lock_table);
+  const int error = check_write_lease(inode_id, &leases);
   return error != 0 ? error : use_open_file(inode_id, write_back);
 }
 

@@ -73,6 +73,8 @@ class InodeProbe {
   // close_descriptors(). The others call the first.
   int open_private_directory();
   int keep_private_directory();
+  // Until close_descriptors(), other threads copy this one's handle. See MountAccess.
+  void share_handle();
   // Queues a FUSE_RELEASEDIR of the private subdirectory behind all background requests.
   int send_background_request();
   // Returns once the mount has received a FUSE_WRITE for each page that was dirty.
@@ -81,7 +83,7 @@ class InodeProbe {
   // a new probe thread needs.
   int write_back_file(InodeId inode_id);
   // Never takes that lock, and fails instead.
-  int write_back_unleased_file(InodeId inode_id, const std::string& lock_table);
+  int write_back_unleased_file(InodeId inode_id, const WriteLeases& leases);
   // Before Linux 6.16. Returns once the mount has answered the write-backs that have begun. If
   // there are none, it does not wait for the inode's lock.
   int await_write_backs(InodeId inode_id);
@@ -98,9 +100,9 @@ class InodeProbe {
   // See list_resident_pages() and check_page_tail().
   int list_cached_pages(const Extent& range, PageSet& pages);
   int check_last_page(InodeId inode_id, std::uint64_t file_size, bool& has_data);
-  // Fails with EAGAIN if the other methods would break a write lease. Without `lock_table`, it
-  // reads the current one.
-  int check_write_lease(InodeId inode_id, const std::string* lock_table = nullptr);
+  // Fails with EAGAIN if the other methods would break a write lease. Without `leases`, it
+  // reads the current ones.
+  int check_write_lease(InodeId inode_id, const WriteLeases* leases = nullptr);
   // Fills `output` through the page cache.
   int read_pages(InodeId inode_id, std::uint64_t offset, MutableBytes output);
   // See zero_mapped_bytes(). The mount has then received every earlier write-back of the page.
@@ -141,6 +143,7 @@ class InodeProbe {
   [[nodiscard]] bool is_granting_search() const { return is_granting_search_; }
   // Returns the inode whose pages a writer's probe is dropping, or 0.
   [[nodiscard]] InodeId get_dropped_inode_id() const { return dropped_inode_id_; }
+  [[nodiscard]] bool shares_handle() const { return shares_handle_; }
   [[nodiscard]] bool keeps_private_directory() const { return keeps_private_directory_; }
 
  private:
@@ -170,7 +173,7 @@ class InodeProbe {
   int socket_;
   std::optional<FileResult<ThreadDescriptor>> handle_;
   std::optional<ThreadDescriptor> kept_directory_;
-  std::string shared_handle_path_;  // While it keeps that directory.
+  std::string shared_handle_path_;
   std::optional<KeptFile> kept_file_;
   bool keeps_file_ = false;  // Beyond the present task.
   int root_ = -1;            // During a task.
@@ -180,6 +183,7 @@ class InodeProbe {
   std::atomic<mode_t> granted_permissions_ = 0;
   std::optional<ThreadDescriptor> private_directory_;  // During a task.
   std::atomic<bool> has_private_entry_ = false;        // In that directory.
+  std::atomic<bool> shares_handle_ = false;
   std::atomic<bool> keeps_private_directory_ = false;
   std::atomic<InodeId> dropped_inode_id_ = 0;
   std::atomic<std::uint64_t> extra_bytes_ = 0;

@@ -82,8 +82,26 @@ void ProbePool::keep_private_directory(bool is_needed) {
   }
   update_time_ = Time();
   if (is_needed && is_private_directory_pending()) {
-    submit_task(&InodeProbe::keep_private_directory, [](int /*error*/) {});
+    ++keeping_task_count_;
+    submit_task(
+        [this](InodeProbe& probe) {
+          probe.share_handle();
+          loop_.wake();
+          return probe.keep_private_directory();
+        },
+        [this](int /*error*/) { --keeping_task_count_; });
   }
+}
+
+void ProbePool::await_shared_handle(std::function<void()> handler) {
+  keep_private_directory(true);
+  is_handle_pending() ? handle_handlers_.push_back(std::move(handler)) : handler();
+}
+
+bool ProbePool::has_shared_handle() const {
+  return std::ranges::any_of(workers_, [](const Worker& worker) {
+    return worker.has_descriptor && worker.probe->shares_handle();
+  });
 }
 
 bool ProbePool::is_private_directory_pending() const {
@@ -97,6 +115,11 @@ Time ProbePool::poll() {
       (update_time_ != kNever && loop_.get_time() >= update_time_)) {
     update_workers();
   }
+  if (is_handle_awaited() && !is_handle_pending()) {
+    for (const std::function<void()>& handler : std::exchange(handle_handlers_, {})) {
+      handler();
+    }
+  }
   return std::min(access_->poll(), update_time_);
 }
 
@@ -109,7 +132,7 @@ void ProbePool::update_workers() {
   const Time now = loop_.get_time();
   const bool has_excess_workers = count_idle_workers() > reserved_count_;
   for (Worker& worker : workers_) {
-    if (needs_private_directory_ && worker.probe->keeps_private_directory()) {
+    if (needs_private_directory_ && worker.probe->shares_handle()) {
       worker.exit_time = kNever;
     } else if (worker.thread->is_idle() && (worker.has_descriptor || has_excess_workers)) {
       worker.exit_time = std::min(worker.exit_time, now + kIdleThreadTimeout);

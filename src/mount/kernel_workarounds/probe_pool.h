@@ -36,6 +36,12 @@ class ProbePool {
   void keep_private_directory(bool is_needed);
   // Returns whether that thread has yet to look the directory up, which needs the root's lock.
   [[nodiscard]] bool is_private_directory_pending() const;
+  // Before that lookup, it shares its handle of the mount, so that no other thread needs the lock
+  // of the superblock. The first starts the thread, and calls `handler` once it has done that or
+  // has failed.
+  void await_shared_handle(std::function<void()> handler);
+  [[nodiscard]] bool has_shared_handle() const;
+  [[nodiscard]] bool is_handle_awaited() const { return !handle_handlers_.empty(); }
   // Returns when to call again.
   Time poll();
 
@@ -64,6 +70,9 @@ class ProbePool {
     std::size_t spare_count = 0;
   };
 
+  [[nodiscard]] bool is_handle_pending() const {
+    return keeping_task_count_ > 0 && !has_shared_handle();
+  }
   FileResult<void> start_worker();
   [[nodiscard]] std::size_t count_idle_workers() const;
   // Leaves `task` as it is after a failure.
@@ -79,6 +88,8 @@ class ProbePool {
   std::size_t reserved_count_ = 0;
   std::list<QueuedTask> queued_tasks_;
   bool needs_private_directory_ = false;
+  std::size_t keeping_task_count_ = 0;  // Of keep_private_directory(), until their completions.
+  std::vector<std::function<void()>> handle_handlers_;
   bool has_busy_worker_ = false;  // Since the last update_workers(), or at its end.
   Time update_time_ = kNever;     // When update_workers() has work even without a busy worker.
 };

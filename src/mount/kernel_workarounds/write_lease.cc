@@ -13,7 +13,7 @@
 
 namespace ramvol {
 
-std::string read_lock_table() {
+WriteLeases::WriteLeases() {
   const FileResult<ThreadDescriptor> file =
       ThreadDescriptor::adopt(syscall(SYS_openat, AT_FDCWD, "/proc/locks", O_RDONLY));
   std::stringstream text;
@@ -25,25 +25,23 @@ std::string read_lock_table() {
     }
     text.write(buffer.data(), length);
   }
-  return text.str();
-}
-
-bool has_write_lease(int descriptor, const std::string& lock_table) {
-  struct statx status{};
-  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  const std::string file_id =
-      fmt::format(" {:02x}:{:02x}:{} ", status.stx_dev_major, status.stx_dev_minor, status.stx_ino);
-  if (lock_table.find(" LEASE ") == lock_table.npos) {
-    return false;
-  }
-  std::istringstream text(lock_table);
   for (std::string line; std::getline(text, line);) {
-    if (line.find(file_id) != line.npos && line.find(" LEASE ") != line.npos &&
-        line.find(" WRITE ") != line.npos) {
-      return true;
+    constexpr std::string_view kWriteType = " WRITE ";
+    if (const std::size_t offset = line.find(kWriteType);
+        offset != line.npos && line.find(" LEASE ") != line.npos) {
+      std::string process_id;
+      std::string file_id;
+      std::istringstream(line.substr(offset + kWriteType.size())) >> process_id >> file_id;
+      file_ids_.insert(file_id);
     }
   }
-  return false;
+}
+
+bool WriteLeases::contains_file(int descriptor) const {
+  struct statx status{};
+  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  return file_ids_.contains(
+      fmt::format("{:02x}:{:02x}:{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino));
 }
 
 }  // namespace ramvol

@@ -4,15 +4,22 @@
 // Removable once no probe opens a file.
 #pragma once
 
+#include <set>
 #include <string>
 
 namespace ramvol {
 
-// Returns the text of /proc/locks, which takes milliseconds.
-std::string read_lock_table();
+// The files of the machine that had one at construction. May be used on a HelperThread.
+class WriteLeases {
+ public:
+  // Reads /proc/locks, which takes milliseconds, and is quadratic in the number of locks.
+  WriteLeases();
 
-// Returns whether `lock_table` shows one for the file of `descriptor`, which may have O_PATH. Both
-// functions may run on a HelperThread.
-bool has_write_lease(int descriptor, const std::string& lock_table);
+  // `descriptor` may have O_PATH.
+  [[nodiscard]] bool contains_file(int descriptor) const;
+
+ private:
+  std::set<std::string> file_ids_;  // As MAJOR:MINOR:INODE.
+};
 
 }  // namespace ramvol

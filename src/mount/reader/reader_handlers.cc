@@ -69,7 +69,7 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const EntryName entry{parent_id, name};
   const auto reply = [=](const FileResult<FileStatus>& status) {
     if (status) {
-      get_walks(request).record_lookup(request.get_thread_id(), entry.name, status->mode);
+      get_walks(request).record_lookup(request.get_thread_id(), entry, *status);
       request.send_entry(*status, /*keeps_name=*/S_ISDIR(status->mode));
     } else {
       // A directory that has been reclaimed has no entries. A probe looks up only to drop a name,
@@ -90,9 +90,9 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
     get_updater(request).look_up_entry(entry, reply, /*may_wait=*/!is_probe);
     return;
   }
-  KillableRequests& requests = get_reader(request).killable_requests;
+  KillableRequests& requests = request.get_backend().killable_requests;
   request.get_file_system().confirm_tree(
-      [=, &requests, id = requests.add_request(request)](const FileResult<const FileTree*>& tree) {
+      [=, &requests, id = requests.add_request(handle)](const FileResult<const FileTree*>& tree) {
         if (requests.remove_request(id)) {
           tree ? get_updater(request).look_up_entry(entry, reply, /*may_wait=*/true)
                : request.reply_error(tree.error());
@@ -166,7 +166,7 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* file_in
     return;
   }
   ReaderMount& mount = get_reader(request);
-  const auto id = mount.killable_requests.add_request(request);
+  const auto id = mount.killable_requests.add_request(handle);
   mount.inode_updater->open_file(inode_id, [=, &mount](int error) {
     if (!mount.killable_requests.remove_request(id)) {
       if (error == 0) {

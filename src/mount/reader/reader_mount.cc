@@ -84,9 +84,7 @@ Result<void> ReaderMount::start_serving() {
   fuse_lowlevel_ops operations = make_read_only_operations();
   add_reader_handlers(operations);
   add_probe_handlers(operations, *this);
-  RAMVOL_RETURN_IF_ERROR(mount_directory(operations, {.kill_handler = [this](pid_t thread_id) {
-                                           killable_requests.fail_request(thread_id);
-                                         }}));
+  RAMVOL_RETURN_IF_ERROR(mount_directory(operations));
   Result<std::unique_ptr<MountAccess>> access =
       MountAccess::create(loop, *options.table_events, session->get_descriptor(),
                           session->get_block_mount(), options.directory);

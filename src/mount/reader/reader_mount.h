@@ -6,7 +6,6 @@
 
 #include "mount/fuse_request.h"
 #include "mount/reader/inode_updater.h"
-#include "mount/reader/killable_requests.h"
 
 namespace ramvol {
 
@@ -23,7 +22,6 @@ class ReaderMount final : public MountBackend {
   // start() creates these.
   std::unique_ptr<ProbePool> probes;
   std::unique_ptr<InodeUpdater> inode_updater;
-  KillableRequests killable_requests;
   fuse_lowlevel_ops caller_operations{};  // For the requests of all threads but the probes.
   bool refuses_reads = false;             // The mount ends, so no page may be cached again.
 

@@ -8,6 +8,14 @@ constexpr std::size_t kMaxTrackedLinkCount = 8;
 
 }  // namespace
 
+bool WalkTracker::Link::is_replaced(const FileTree& tree) const {
+  if (!entry) {
+    return !has_name(tree, inode_id);
+  }
+  const Inode* parent = tree.find_inode(entry->parent_id);
+  return parent == nullptr || !has_entry(*parent, entry->name, inode_id);
+}
+
 WalkTracker::Walk& WalkTracker::find_or_add_walk(pid_t thread_id) {
   if (walks_.size() >= kMaxTrackedWalkCount) {
     absl::erase_if(walks_, [this](const auto& entry) {
@@ -29,19 +37,22 @@ void WalkTracker::record_status_request(pid_t thread_id) {
 }
 
 void WalkTracker::record_link(pid_t thread_id, InodeId link_id) {
-  std::vector<InodeId>& link_ids = find_or_add_walk(thread_id).link_ids;
-  std::erase(link_ids, link_id);
-  if (link_ids.size() == kMaxTrackedLinkCount) {
-    link_ids.erase(link_ids.begin());
+  Walk& walk = find_or_add_walk(thread_id);
+  std::erase_if(walk.links, [=](const Link& link) { return link.inode_id == link_id; });
+  if (walk.links.size() == kMaxTrackedLinkCount) {
+    walk.links.erase(walk.links.begin());
   }
-  link_ids.push_back(link_id);
+  walk.links.push_back(walk.found_link.inode_id == link_id ? walk.found_link : Link{link_id});
 }
 
-void WalkTracker::record_lookup(pid_t thread_id, std::string_view name, mode_t mode) {
-  if (const auto entry = walks_.find(thread_id);
-      entry != walks_.end() &&
-      ((!S_ISDIR(mode) && !S_ISLNK(mode)) || name == entry->second.missing_name)) {
-    entry->second.phase = Phase::kFirstAttempt;
+void WalkTracker::record_lookup(pid_t thread_id, const EntryName& entry, const FileStatus& status) {
+  if (S_ISLNK(status.mode)) {
+    find_or_add_walk(thread_id).found_link = {status.inode_id, entry};
+  }
+  if (const auto walk = walks_.find(thread_id);
+      walk != walks_.end() && ((!S_ISDIR(status.mode) && !S_ISLNK(status.mode)) ||
+                               entry.name == walk->second.missing_name)) {
+    walk->second.phase = Phase::kFirstAttempt;
   }
 }
 
@@ -66,7 +77,7 @@ bool WalkTracker::request_retry(pid_t thread_id, const FileTree& tree, InodeId d
   const Inode* ancestor = tree.find_inode(view_.find_named_ancestor(tree, directory_id));
   return (ancestor != nullptr && ancestor->version > walk.retry_index &&
           view_.is_path_replaced(tree, *ancestor)) ||
-         std::ranges::any_of(walk.link_ids, [&](InodeId id) { return !has_name(tree, id); });
+         std::ranges::any_of(walk.links, [&](const Link& link) { return link.is_replaced(tree); });
 }
 
 }  // namespace ramvol

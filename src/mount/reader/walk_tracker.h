@@ -19,7 +19,7 @@ class WalkTracker {
   // Each step of a walk begins with such a request.
   void record_status_request(pid_t thread_id);
   void record_link(pid_t thread_id, InodeId link_id);
-  void record_lookup(pid_t thread_id, std::string_view name, mode_t mode);
+  void record_lookup(pid_t thread_id, const EntryName& entry, const FileStatus& status);
   // For each reply with ESTALE. `name` is that of a lookup.
   void record_retry(pid_t thread_id, LogIndex log_index, std::string_view name = {});
   // Call it instead of a reply with ENOENT to a lookup. Returns whether that must be ESTALE.
@@ -33,12 +33,20 @@ class WalkTracker {
     kFailing,  // It also repeats the lookup that ends the repeated walk.
   };
 
+  struct Link {
+    [[nodiscard]] bool is_replaced(const FileTree& tree) const;
+
+    InodeId inode_id = 0;
+    std::optional<EntryName> entry;  // Empty if another thread has sent the lookup.
+  };
+
   struct Walk {
     Phase phase = Phase::kFirstAttempt;
-    LogIndex retry_index = 0;       // Of the tree at the thread's last retry.
-    std::string missing_name;       // The repeated walk ends at the latest when it finds this.
-    std::vector<InodeId> link_ids;  // The last ones that the thread has read since then.
-    std::uint64_t sequence = 0;     // The least recently used walks are evicted.
+    LogIndex retry_index = 0;    // Of the tree at the thread's last retry.
+    std::string missing_name;    // The repeated walk ends at the latest when it finds this.
+    std::vector<Link> links;     // The last ones that the thread has read since then.
+    std::uint64_t sequence = 0;  // The least recently used walks are evicted.
+    Link found_link;             // The last one that a lookup of the thread has returned.
   };
 
   Walk& find_or_add_walk(pid_t thread_id);

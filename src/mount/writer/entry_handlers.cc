@@ -27,7 +27,8 @@ void reply_created_file(const FuseRequest& request, const FileStatus& status, in
   mount.kernel_inodes.get_inode(status.inode_id).creating_thread_id = request.get_thread_id();
   const fuse_entry_param entry = request.make_entry(status);
   const fuse_file_info file_info = make_open_reply(request, open_flags | O_CREAT);
-  fuse_reply_create(request.get_handle(), &entry, &file_info);
+  mount.await_syncfs_probe(open_flags,
+                           [=] { fuse_reply_create(request.get_handle(), &entry, &file_info); });
 }
 
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,

@@ -9,7 +9,8 @@ namespace ramvol {
 namespace {
 
 constexpr Duration kEvictionRetryInterval = 5ms;
-// A probe breaks a write lease that is newer than its copy of the lock table.
+// A probe breaks a write lease that is newer than its copy of the lock table. A copy that took
+// longer than this to read is used for as long as it took.
 constexpr Duration kMaxLockTableAge = 10ms;
 
 // Writes the files back by dropping their pages. That needs the inode's lock, or it could drop a
@@ -71,9 +72,14 @@ Result<void> write_back_pages(EventLoop& loop, WriterMount& mount) {
 
 void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion& completion) {
   const BlockMount* block_mount = mount.session->get_block_mount();
-  if (mount.kernel_inodes.get_mapped_inode_count() == 0 || block_mount == nullptr ||
-      (block_mount->get_detached_root() < 0 && mount.probes->is_private_directory_pending())) {
+  if (mount.kernel_inodes.get_mapped_inode_count() == 0 || block_mount == nullptr) {
     completion(0);
+    return;
+  }
+  // A probe would wait for the caller's lock of the superblock. No file can be mapped while its
+  // open waits for the handle.
+  if (block_mount->get_detached_root() < 0 && !mount.probes->has_shared_handle()) {
+    completion(mount.probes->is_handle_awaited() ? 0 : ENOTCONN);
     return;
   }
   std::vector<InodeId> inode_ids = mount.kernel_inodes.list_inode_ids();
@@ -82,14 +88,15 @@ void write_back_mapped_files(WriterMount& mount, const HelperThread::Completion&
   const auto skipped_ids = std::make_shared<std::vector<InodeId>>();
   mount.file_probes->submit_task(
       [inode_ids, skipped_ids](InodeProbe& probe) {
-        std::string lock_table;
+        std::optional<WriteLeases> leases;
         std::chrono::steady_clock::time_point expiry_time;
         for (const InodeId inode_id : inode_ids) {
-          if (std::chrono::steady_clock::now() >= expiry_time) {
-            lock_table = read_lock_table();
-            expiry_time = std::chrono::steady_clock::now() + kMaxLockTableAge;
+          if (const auto start_time = std::chrono::steady_clock::now(); start_time >= expiry_time) {
+            leases.emplace();
+            const auto end_time = std::chrono::steady_clock::now();
+            expiry_time = end_time + std::max<Duration>(kMaxLockTableAge, end_time - start_time);
           }
-          if (probe.write_back_unleased_file(inode_id, lock_table) != 0) {
+          if (probe.write_back_unleased_file(inode_id, *leases) != 0) {
             skipped_ids->push_back(inode_id);
           }
         }

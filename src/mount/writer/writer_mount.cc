@@ -1,5 +1,7 @@
 #include "mount/writer/writer_mount.h"
 
+#include <fcntl.h>
+
 #include <utility>
 
 #include "base/error.h"
@@ -43,12 +45,9 @@ Result<void> WriterMount::start() {
   replace_operations(operations);
   add_probe_handlers(operations, *this);
   const bool defers_changes = options.mode >= WriterMode::kWriteBack && !options.is_private;
-  RAMVOL_RETURN_IF_ERROR(mount_directory(
-      operations,
-      {.kill_handler =
-           [this](pid_t thread_id) { file_system->get_waiting_calls().release_call(thread_id); },
-       .needs_syncfs = defers_changes && !options.may_publish,
-       .request_timeout = get_request_timeout()}));
+  RAMVOL_RETURN_IF_ERROR(
+      mount_directory(operations, {.needs_syncfs = defers_changes && !options.may_publish,
+                                   .request_timeout = get_request_timeout()}));
   if ((defers_changes || queues_write_backs_) && options.may_be_unmounted && !options.is_private) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
     session->set_reply_observer([this] { update_unmount_guard(); });
@@ -119,6 +118,12 @@ void WriterMount::prepare_reply(const FileStatus& status, bool is_entry) {
   protect_pages(*this, status);
 }
 
+void WriterMount::await_syncfs_probe(int open_flags, const std::function<void()>& reply) {
+  session->get_block_mount() != nullptr && (open_flags & O_ACCMODE) == O_RDWR && !refuses_reads
+      ? probes->await_shared_handle(reply)
+      : reply();
+}
+
 void WriterMount::reply_changed_status(const FuseRequest& request, const FileStatus& status) {
   record_applied_status(*this, status, request.get_thread_id());
   request.send_status(status);
@@ -162,16 +167,14 @@ Time WriterMount::poll() {
   }
   update_unmount_guard();
   poll_memory_reserve();
-  if (append_guard) {
-    append_guard->poll();
-  }
+  const Time append_time = append_guard ? append_guard->poll() : kNever;
   first_page_loader->poll();
   refused_writes->poll();
   probes->keep_private_directory(kernel_inodes.has_writable_files() && !refuses_reads);
   // The probes' completions and the handlers that they release start changes, so they come first.
-  return std::min({path_calls ? path_calls->poll() : kNever, probes->poll(), killed_writes->poll(),
-                   dirty_page_guard->poll(), file_extender->poll(), file_probes->poll(),
-                   inode_lock_barrier ? inode_lock_barrier->poll() : kNever,
+  return std::min({append_time, path_calls ? path_calls->poll() : kNever, probes->poll(),
+                   killed_writes->poll(), dirty_page_guard->poll(), file_extender->poll(),
+                   file_probes->poll(), inode_lock_barrier ? inode_lock_barrier->poll() : kNever,
                    write_back_barrier->poll(), file_system->poll(), session->poll()});
 }
 

@@ -45,10 +45,13 @@ class WriterMount : public WritableMount {
   [[nodiscard]] std::uint64_t count_reported_pages(const FileStatus& status) override;
 
   // Calls `reply` once the FUSE_OPEN of a file that now counts as writable may be answered.
-  virtual void prepare_writable_open(InodeId /*inode_id*/, int /*open_flags*/,
+  virtual void prepare_writable_open(InodeId /*inode_id*/, int open_flags,
                                      const std::function<void()>& reply) {
-    reply();
+    await_syncfs_probe(open_flags, reply);
   }
+  // Calls `reply` once a syncfs could write back the stores to a file with `open_flags`, even after
+  // a lazy unmount. Waits for no lock of a file or a directory.
+  void await_syncfs_probe(int open_flags, const std::function<void()>& reply);
   // Returns whether the kernel may apply the reply to a probe's query that drops no pages.
   [[nodiscard]] virtual bool may_apply_probe_status(InodeId inode_id) {
     return inode_id == kRootInodeId;  // Only a drop may change a file's time in the kernel.

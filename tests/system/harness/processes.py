@@ -3,14 +3,17 @@
 import contextlib
 import glob
 import itertools
+import os
 import signal
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import psutil
 
+from harness.system_calls import LIBC, check_result
 from harness.waiting import wait_until
 
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 AUXILIARY_PROCESS_NAMES = ("ramvol-populate", "ramvol-unmap")
 # psutil 5.9 raises FileNotFoundError if /proc/PID still exists after /proc/PID/stat has gone.
 EXITED_PROCESS_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
@@ -70,6 +73,18 @@ def kill_processes(processes: Sequence[psutil.Process]) -> None:
     """Send SIGKILL to all of `processes`, then wait until they have exited."""
     send_signal(processes, signal.SIGKILL)
     wait_for_exit(processes)
+
+
+@contextlib.contextmanager
+def block_thread(thread_id: int) -> Iterator[None]:
+    """Stop one thread. SIGSTOP would stop all threads of its process."""
+    check_result(LIBC.ptrace(PTRACE_SEIZE, thread_id, None, None))
+    try:
+        check_result(LIBC.ptrace(PTRACE_INTERRUPT, thread_id, None, None))
+        os.waitpid(thread_id, 0)
+        yield
+    finally:
+        check_result(LIBC.ptrace(PTRACE_DETACH, thread_id, None, None))
 
 
 @contextlib.contextmanager

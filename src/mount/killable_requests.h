@@ -2,10 +2,11 @@
 // FuseSession ends only queries itself, because the replies to these give the kernel a reference.
 #pragma once
 
-#include <cerrno>
-#include <map>
+#include <fuse_lowlevel.h>
 
-#include "mount/fuse_request.h"
+#include <cerrno>
+#include <cstdint>
+#include <map>
 
 namespace ramvol {
 
@@ -13,8 +14,8 @@ class KillableRequests {
  public:
   using RequestId = std::pair<pid_t, std::uint64_t>;
 
-  RequestId add_request(const FuseRequest& request) {
-    return requests_.emplace(RequestId{request.get_thread_id(), ++request_count_}, request)
+  RequestId add_request(fuse_req_t handle) {
+    return requests_.emplace(RequestId{fuse_req_ctx(handle)->pid, ++request_count_}, handle)
         .first->first;
   }
   // Returns false if the request has been answered, so that its handle is invalid.
@@ -24,12 +25,12 @@ class KillableRequests {
   void fail_request(pid_t thread_id) {
     if (const auto entry = requests_.lower_bound({thread_id, 0});
         entry != requests_.end() && entry->first.first == thread_id) {
-      requests_.extract(entry).mapped().reply_error(EINTR);
+      fuse_reply_err(requests_.extract(entry).mapped(), EINTR);
     }
   }
 
  private:
-  std::map<RequestId, FuseRequest> requests_;
+  std::map<RequestId, fuse_req_t> requests_;
   std::uint64_t request_count_ = 0;
 };
 
