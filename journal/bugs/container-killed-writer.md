@@ -6,7 +6,7 @@
 
 **Cause.** The kernel kills all processes of a PID namespace when its first one exits, and reaps them there. The supervisor only learns of orphans.
 
-**Fix.** `ContainerWriters` keeps a pidfd of each writer in an inner namespace. The job fails if SIGKILL ends one while the first process is exiting. The recipe has lost `--die-with-parent`, so bwrap's own first process waits for the compressor, and that job succeeds.
+**Fix.** `ContainerWriters` keeps a pidfd of each writer in an inner namespace. The job fails if SIGKILL ends one while the first process is exiting.
 
 | Option | Result |
 |---|---|
@@ -17,5 +17,8 @@
 **Cost.** One descriptor for each running writer in a container. A `kill -9` in a container's last milliseconds can fail a complete job, unless the writer had a file open on a FUSE mount and the command waited for it.
 
 **Still open.** A process that has changed nothing is not watched. A staged output learns of a writer only from an event, which can arrive after the writer is reaped. Before Linux 6.15 a reaped process has no exit status. Caches are exempt, because the daemons of build tools usually end like this.
+
+**The first version** also removed `--die-with-parent` from the recipe, so that bwrap waits for the compressor. A second tester showed that bwrap's first process then hid that writer's failure in 17 of 18 runs, and that an idle daemon failed the job after 30 s. The option is back, and such a failure now counts.
+That tester also found two writers that were not watched, in 10 of 10 runs each: one that `nsenter` had started, and in a job with several steps a container's first process. Both are now.
 
 **Test.** `tests/system/test_run_containers.py`.

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <vector>
 
+#include "job/descendant_reaper.h"
+#include "net/boot_clock.h"
 #include "os/process_exit.h"
 
 namespace ramvol {
@@ -35,7 +37,8 @@ pid_t ContainerWriters::find_init_id(const ProcessStatus& process) const {
       return writer->second.init_id;
     }
   }
-  return 0;
+  // After `docker exec`, the first process is no ancestor.
+  return process.is_in_inner_namespace ? find_namespace_init_id(process.process_id) : 0;
 }
 
 void ContainerWriters::record_writer(const ProcessStatus& process) {
@@ -48,7 +51,7 @@ void ContainerWriters::record_writer(const ProcessStatus& process) {
   if (pidfd.is_valid() && loop_.watch_descriptor(pidfd.get(), [this, process_id] {
         record_exit(process_id, process_id);
       })) {
-    writers_[process_id] = {std::move(pidfd), init_id, process.name};
+    writers_[process_id] = {std::move(pidfd), init_id, process.parent_id, process.name};
   }
 }
 
@@ -58,22 +61,39 @@ void ContainerWriters::record_close(pid_t thread_id) {
     return;
   }
   const std::optional<ProcessStatus> status = read_process_status(thread_id);
-  if (status && !status->has_memory && writers_.contains(status->process_id)) {
-    record_exit(status->process_id, thread_id);
+  const auto writer =
+      status && !status->has_memory ? writers_.find(status->process_id) : writers_.end();
+  if (writer != writers_.end() && was_process_killed(thread_id, writer->second.pidfd)) {
+    record_exit(writer->first, thread_id);
   }
 }
 
-// A kill in a namespace that goes on is the command's own, as it is outside a container.
+// A kill in a namespace that goes on is like any other failure, which the writer's parent can
+// handle.
 void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   const auto node = writers_.extract(process_id);
   const Writer& writer = node.mapped();
   loop_.unwatch_descriptor(writer.pidfd.get());
-  if (was_process_killed(thread_id, writer.pidfd) && is_namespace_ending(writer.init_id)) {
-    killed_writer_ = fmt::format("process={:?} pid={}", writer.name, process_id);
+  const std::string name = fmt::format("process={:?} pid={}", writer.name, process_id);
+  const bool is_killed = was_process_killed(thread_id, writer.pidfd);
+  if (is_killed && is_namespace_ending(writer.init_id)) {
+    kill_cause_ = name +
+                  " had changed it, and got SIGKILL when its container ended; let the container's "
+                  "command wait for that process";
+    return;
+  }
+  const int exit_code =
+      to_shell_exit_code(is_killed ? SIGKILL : read_wait_status(process_id, writer.pidfd));
+  if (exit_code != 0 && exit_code != kSignalExitCodeBase + SIGTERM &&
+      !writers_.contains(writer.parent_id)) {
+    failure_cause_ = fmt::format(
+        "{} had changed it, and ended with exit_code={} in a container after the command's exit",
+        name, exit_code);
+    failure_time_ = read_boot_clock();
   }
 }
 
-std::optional<std::string> ContainerWriters::find_killed_writer() {
+std::optional<std::string> ContainerWriters::find_interruption(Time time) {
   std::vector<pid_t> exited_ids;
   for (const auto& [process_id, writer] : writers_) {
     if (has_process_exited(writer.pidfd)) {
@@ -83,7 +103,7 @@ std::optional<std::string> ContainerWriters::find_killed_writer() {
   for (const pid_t process_id : exited_ids) {
     record_exit(process_id, process_id);
   }
-  return killed_writer_;
+  return kill_cause_ || failure_time_ < time ? kill_cause_ : failure_cause_;
 }
 
 }  // namespace ramvol

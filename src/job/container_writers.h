@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "base/time.h"
 #include "net/event_loop.h"
 #include "os/process_status.h"
 
@@ -27,23 +28,26 @@ class ContainerWriters {
   // `thread_id` has closed a writable file. It may have exited.
   void record_close(pid_t thread_id);
 
-  // Returns "process=NAME pid=ID" for a writer that the end of its namespace has killed.
-  std::optional<std::string> find_killed_writer();
+  // Returns why the directory may be incomplete: the end of a namespace has killed a writer, or a
+  // writer whose parent had exited has failed since `time`.
+  std::optional<std::string> find_interruption(Time time);
 
  private:
   struct Writer {
     FileDescriptor pidfd;
     pid_t init_id = 0;  // The first process of its namespace.
+    pid_t parent_id = 0;
     std::string name;
   };
 
-  // Returns 0 if that process is no ancestor, as after `docker exec`.
   [[nodiscard]] pid_t find_init_id(const ProcessStatus& process) const;
   void record_exit(pid_t process_id, pid_t thread_id);
 
   EventLoop& loop_;
   absl::flat_hash_map<pid_t, Writer> writers_;  // Those that have not exited.
-  std::optional<std::string> killed_writer_;
+  std::optional<std::string> kill_cause_;
+  std::string failure_cause_;  // Of the latest failure.
+  Time failure_time_ = Time::min();
 };
 
 }  // namespace ramvol

@@ -13,6 +13,8 @@ namespace ramvol {
 namespace {
 
 constexpr const char* kOutsideWriterCause = "a process outside the job still wrote to it";
+// The exit of a container's process that precedes the command's can be seen this much later.
+constexpr Duration kExitReportDelay = 50ms;
 
 }  // namespace
 
@@ -184,11 +186,10 @@ std::optional<std::string> JobCompletion::find_incompleteness_cause(const Output
   if (output.failure_cause) {
     return output.failure_cause;
   }
-  if (const auto writer = output.mount->get_writers().find_killed_container_writer();
-      writer && output.needs_evidence()) {
-    return *writer +
-           " had changed it, and got SIGKILL when its container ended; let the container's command "
-           "wait for that process";
+  if (auto cause = output.mount->get_writers().get_container_writers().find_interruption(
+          exit_report_time_ + kExitReportDelay);
+      cause && output.needs_evidence()) {
+    return cause;
   }
   if (output.is_to_be_sealed &&
       (activity.has_writable_files || activity.last_change_time > end_time_)) {

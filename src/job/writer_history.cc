@@ -45,7 +45,8 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
 bool WriterHistory::record_ancestry(pid_t thread_id, Time now) {
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
-  record_process(status.value_or(ProcessStatus{.process_id = thread_id}), now);
+  record_process(status.value_or(ProcessStatus{.process_id = thread_id}), /*is_ancestor=*/false,
+                 now);
   pid_t last_id = thread_id;
   while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
     const pid_t child_session_id = status->session_id;
@@ -56,13 +57,13 @@ bool WriterHistory::record_ancestry(pid_t thread_id, Time now) {
       break;
     }
     recent_ids_.insert(status->process_id);
-    record_process(*status, now);
+    record_process(*status, /*is_ancestor=*/true, now);
   }
   return status || may_thread_exist(last_id);
 }
 
-// The runtime of a container reports the end of its first process, and may kill that as a rule.
-void WriterHistory::record_process(const ProcessStatus& process, Time now) {
+// The runtime of a container may kill its first process as a rule, if that only reaps the others.
+void WriterHistory::record_process(const ProcessStatus& process, bool is_ancestor, Time now) {
   const pid_t process_id = process.process_id;
   process_times_[process_id] = now;
   if (!tracks_steps_) {
@@ -76,26 +77,27 @@ void WriterHistory::record_process(const ProcessStatus& process, Time now) {
     erase_exited_step_processes();
     prune_count_ = step_processes_.size() + 16;
   }
-  if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
-    step_processes_[process_id] = std::move(pidfd);
-    if (process.is_namespace_init) {
-      acknowledged_ids_.insert(process_id);
-    }
+  const auto entry = step_processes_.find(process_id);
+  if (entry != step_processes_.end() && !has_process_exited(entry->second.pidfd)) {
+    entry->second.may_be_killed &= is_ancestor || !process.is_namespace_init;
+  } else if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
+    check_for_kill(process_id, process_id);  // Of the entry that this replaces.
+    step_processes_[process_id] = {std::move(pidfd), is_ancestor && process.is_namespace_init};
   }
 }
 
 // A step stops its own processes with SIGTERM, and reports the failure of those that it runs.
 void WriterHistory::check_for_kill(pid_t process_id, pid_t thread_id) {
   const auto process = step_processes_.find(process_id);
-  if (process != step_processes_.end() && !acknowledged_ids_.contains(process_id) &&
-      was_process_killed(thread_id, process->second)) {
+  if (process != step_processes_.end() && !process->second.may_be_killed &&
+      was_process_killed(thread_id, process->second.pidfd)) {
     killed_writer_id_ = process_id;
   }
 }
 
 void WriterHistory::erase_exited_step_processes() {
   absl::erase_if(step_processes_, [this](const auto& entry) {
-    const bool has_exited = has_process_exited(entry.second);
+    const bool has_exited = has_process_exited(entry.second.pidfd);
     if (has_exited) {
       check_for_kill(entry.first, entry.first);
     }
@@ -118,8 +120,9 @@ pid_t WriterHistory::find_killed_writer_id() {
 }
 
 void WriterHistory::acknowledge_step_writers() {
-  const std::vector<pid_t> ids = list_step_writers();
-  acknowledged_ids_.insert(ids.begin(), ids.end());
+  for (const pid_t id : list_step_writers()) {
+    step_processes_.at(id).may_be_killed = true;
+  }
   killed_writer_id_ = 0;
 }
 
@@ -158,8 +161,8 @@ std::vector<pid_t> WriterHistory::list_writer_ids() const {
 
 std::vector<pid_t> WriterHistory::list_step_writers() const {
   std::vector<pid_t> ids;
-  for (const auto& [id, pidfd] : step_processes_) {
-    if (!has_process_exited(pidfd)) {
+  for (const auto& [id, process] : step_processes_) {
+    if (!has_process_exited(process.pidfd)) {
       ids.push_back(id);
     }
   }

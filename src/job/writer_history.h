@@ -38,10 +38,8 @@ class WriterHistory {
   [[nodiscard]] std::vector<pid_t> list_step_writers() const;
   // Returns a writer that was started after that call and that SIGKILL has ended, or 0.
   pid_t find_killed_writer_id();
-  // The same without steps, for a kill by the end of a container.
-  std::optional<std::string> find_killed_container_writer() {
-    return container_writers_.find_killed_writer();
-  }
+  // It is empty in a job with several steps.
+  ContainerWriters& get_container_writers() { return container_writers_; }
   // The user has been told of that writer, and to end those that run. So their kills count no more.
   void acknowledge_step_writers();
 
@@ -51,9 +49,14 @@ class WriterHistory {
     Time end_time;
   };
 
+  struct StepProcess {
+    FileDescriptor pidfd;
+    bool may_be_killed = false;
+  };
+
   // Returns false if the thread or one of its ancestors was reaped before it could be read.
   bool record_ancestry(pid_t thread_id, Time now);
-  void record_process(const ProcessStatus& process, Time now);
+  void record_process(const ProcessStatus& process, bool is_ancestor, Time now);
   void check_for_kill(pid_t process_id, pid_t thread_id);
   void erase_exited_step_processes();
 
@@ -68,9 +71,8 @@ class WriterHistory {
   absl::flat_hash_set<pid_t> recent_ids_;
   Time recent_expiry_time_;
   bool tracks_steps_ = false;
-  absl::flat_hash_set<pid_t> initial_ids_;                     // Of the processes before the steps.
-  absl::flat_hash_map<pid_t, FileDescriptor> step_processes_;  // The values are pidfds.
-  absl::flat_hash_set<pid_t> acknowledged_ids_;                // Their kills do not count.
+  absl::flat_hash_set<pid_t> initial_ids_;  // Of the processes before the steps.
+  absl::flat_hash_map<pid_t, StepProcess> step_processes_;
   pid_t killed_writer_id_ = 0;
   std::size_t prune_count_ = 0;  // Of step_processes_.
 };

@@ -1,28 +1,33 @@
 #include "os/process_exit.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
+#include "os/process_stat.h"
 #include "os/process_status.h"
 
 namespace ramvol {
 namespace {
 
 // Since Linux 6.15, PIDFD_GET_INFO has the wait status of a process that has been reaped.
-bool was_reaped_after_sigkill(const FileDescriptor& pidfd) {
+std::optional<int> find_reaped_status(const FileDescriptor& pidfd) {
   constexpr std::uint64_t kExitMask = 1U << 3;
   struct {
     std::uint64_t mask = kExitMask;
     std::array<std::uint32_t, 13> other_fields{};
     std::int32_t wait_status = 0;
   } info;
-  return ioctl(pidfd.get(), _IOWR(0xFF, 11, info), &info) == 0 && (info.mask & kExitMask) != 0 &&
-         info.wait_status == SIGKILL;
+  return ioctl(pidfd.get(), _IOWR(0xFF, 11, info), &info) == 0 && (info.mask & kExitMask) != 0
+             ? std::optional(info.wait_status)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -39,7 +44,20 @@ bool has_process_exited(const FileDescriptor& pidfd) {
 bool was_process_killed(pid_t thread_id, const FileDescriptor& pidfd) {
   const std::optional<ProcessStatus> status = read_process_status(thread_id);
   return (status && (status->pending_signals & get_signal_mask(SIGKILL)) != 0) ||
-         was_reaped_after_sigkill(pidfd);
+         find_reaped_status(pidfd) == SIGKILL;
+}
+
+// The zombie is read first, because it can be reaped meanwhile.
+int read_wait_status(pid_t process_id, const FileDescriptor& pidfd) {
+  const std::optional<std::int64_t> zombie_status =
+      parse_stat_field(read_stat_file(fmt::format("/proc/{}", process_id)), StatField::kExitStatus);
+  return find_reaped_status(pidfd).value_or(static_cast<int>(zombie_status.value_or(0)));
+}
+
+pid_t find_namespace_init_id(pid_t process_id) {
+  const FileDescriptor pid_namespace(
+      open(fmt::format("/proc/{}/ns/pid", process_id).c_str(), O_RDONLY | O_CLOEXEC));
+  return std::max(ioctl(pid_namespace.get(), _IOR(0xB7, 6, int), 1), 0);  // NS_GET_PID_FROM_PIDNS
 }
 
 }  // namespace ramvol

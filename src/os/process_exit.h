@@ -16,4 +16,10 @@ bool has_process_exited(const FileDescriptor& pidfd);
 // 6.15 it returns false once that process has been reaped.
 bool was_process_killed(pid_t thread_id, const FileDescriptor& pidfd);
 
+// The process must have exited. Returns 0 if its status is unknown.
+int read_wait_status(pid_t process_id, const FileDescriptor& pidfd);
+
+// Returns the process whose exit ends the PID namespace of `process_id`, or 0. Needs Linux 6.11.
+pid_t find_namespace_init_id(pid_t process_id);
+
 }  // namespace ramvol

@@ -46,11 +46,34 @@ def test_sleeping_writer_that_ends_with_its_container_prevents_the_seal(cluster)
         job.assert_incomplete(MESSAGE)
 
 
+@requires_exit_info
+def test_writer_that_has_entered_its_container_and_ends_with_it_prevents_the_seal(cluster):
+    step = shlex.quote(f"{SLEEPING_WRITER} & {UNTIL_NOTICED}")
+    script = f"""unshare --pid --fork --kill-child sleep 600 &
+        until init_id=$(pgrep --parent $! --exact sleep); do sleep 0.02; done
+        nsenter --pid --target $init_id sh -c {step} $0; kill -KILL $init_id; wait"""
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete(MESSAGE)
+
+
+@requires_exit_info
+@pytest.mark.parametrize("ending", ["exit 3", "exit 0"])
+def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, ending):
+    writer = shlex.quote(f"(echo first > $0/a; touch ready; sleep 2; {ending}) & {UNTIL_READY}")
+    script = f'bwrap --unshare-pid --dev-bind / / sh -c {writer} "$0"'
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        if ending == "exit 0":
+            job.assert_complete(b"first\n")
+        else:
+            job.assert_incomplete("ended with exit_code=3 in a container")
+
+
 @pytest.mark.parametrize("script", [
     f"{OPEN_WRITER} & {UNTIL_READY}; kill -KILL $!; wait; sleep 2",
     f"{OPEN_WRITER} & {UNTIL_READY}; kill $!",
     "sleep 600 & (echo first > $0/a)",
-], ids=["killed-by-the-command", "terminated-by-the-command", "no-writer"])
+    "(echo first > $0/a; sleep 1; exit 1) || true",
+], ids=["killed-by-the-command", "terminated-by-the-command", "no-writer", "handled-failure"])
 def test_container_may_end_other_processes(cluster, script):
     for job in start_jobs(cluster, format_container(script), kinds=STRICT_KINDS):
         job.assert_complete(b"first\n")
@@ -58,8 +81,11 @@ def test_container_may_end_other_processes(cluster, script):
 
 @requires_exit_info
 @with_and_without_staging
-def test_publish_is_refused_once_after_the_end_of_a_container(cluster, size, tmp_path):
-    script = format_container(f"{SLEEPING_WRITER} & {UNTIL_NOTICED}")
+@pytest.mark.parametrize("script", [
+    format_container(f"{SLEEPING_WRITER} & {UNTIL_NOTICED}"),
+    format_container(OPEN_WRITER[1:-1]) + f" & {UNTIL_NOTICED}; pkill -KILL --parent $!; wait",
+], ids=["background-process", "first-process"])
+def test_publish_is_refused_once_after_the_end_of_a_container(cluster, size, script, tmp_path):
     with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
         subprocess.run(["sh", "-c", script, directory], cwd=tmp_path, check=True)
         result = cluster.run("unmount", directory, "--publish", check=False)
