@@ -5,21 +5,34 @@
 namespace ramvol::sim {
 namespace {
 
-class DelayedRequest : public testing::Test, protected CloneScenario {
+// The path on which the first attempt is held.
+enum class HeldPath { kClientToLeader, kClientToGateway, kGatewayToLeader };
+
+class DelayedRequest : public testing::TestWithParam<HeldPath>, protected CloneScenario {
  protected:
-  // Makes a call from `client`, whose path to the root leader breaks as it sends the request.
+  // Makes a call from `client`, whose path to the root leader breaks as the request takes it.
   // The call then completes through another node, unless `is_isolated`.
   template <typename Method, typename... Arguments>
   auto call_with_held_attempt(bool is_isolated, Method method, const Arguments&... arguments) {
     const Host& leader = cluster.get_leader(get_root_id());
-    filter_control_messages([&](const Host& source, const Host&, const auto& envelope) {
-      if (&source == &client && !envelope.request().has_probe()) {
-        is_isolated ? network.isolate_host(client) : network.block_link(client, leader);
+    const Host* sender =
+        GetParam() == HeldPath::kGatewayToLeader ? &first_node : static_cast<const Host*>(&client);
+    const Host* receiver = GetParam() == HeldPath::kClientToGateway ? &first_node : &leader;
+    bool is_held = false;
+    filter_control_messages([&](const Host& source, const Host& destination, const auto& envelope) {
+      if (&source == sender && &destination == receiver && envelope.has_request() &&
+          !envelope.request().has_probe()) {
+        is_held = true;
+        network.block_link(source, destination);
+        if (is_isolated) {
+          network.isolate_host(client);
+        }
       }
       return FrameAction::kDeliver;
     });
     auto result = client.call_root(method, arguments...).wait_for_result();
     network.set_frame_filter({});
+    EXPECT_TRUE(is_held);
     return result;
   }
 
@@ -28,10 +41,18 @@ class DelayedRequest : public testing::Test, protected CloneScenario {
     cluster.advance_time(1s);
   }
 
-  SimulatedClient& client = cluster.add_client();
+  const Host& first_node = GetParam() == HeldPath::kClientToLeader
+                               ? cluster.get_leader(get_root_id())
+                               : cluster.get_node(5);
+  SimulatedClient& client =
+      cluster.add_client({.root_client = {.seed_addresses = {first_node.get_address()}}});
 };
 
-TEST_F(DelayedRequest, DoesNotRestoreATtl) {
+INSTANTIATE_TEST_SUITE_P(Paths, DelayedRequest,
+                         testing::Values(HeldPath::kClientToLeader, HeldPath::kClientToGateway,
+                                         HeldPath::kGatewayToLeader));
+
+TEST_P(DelayedRequest, DoesNotRestoreATtl) {
   const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
   ASSERT_OK(call_with_held_attempt(false, &RootClient::update_volume, volume_id,
                                    VolumeUpdate{.ttl = 1h}));
@@ -42,7 +63,7 @@ TEST_F(DelayedRequest, DoesNotRestoreATtl) {
   EXPECT_EQ(get_volume("volume").ttl_ns(), 0);
 }
 
-TEST_F(DelayedRequest, DoesNotRestoreATtlInALaterLeadership) {
+TEST_P(DelayedRequest, DoesNotRestoreATtlInALaterLeadership) {
   const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
   SimulatedNode& leader = cluster.get_leader(get_root_id());
   ASSERT_OK(call_with_held_attempt(false, &RootClient::update_volume, volume_id,
@@ -63,7 +84,7 @@ TEST_F(DelayedRequest, DoesNotRestoreATtlInALaterLeadership) {
   EXPECT_EQ(get_volume("volume").ttl_ns(), 0);
 }
 
-TEST_F(DelayedRequest, DoesNotMoveACacheKeyBack) {
+TEST_P(DelayedRequest, DoesNotMoveACacheKeyBack) {
   RequestReplayer replayer(cluster, client);
   const VolumeId old_id = clone_cache({"key"}).route.volume_id;
   ASSERT_OK(write_and_release(old_id, "version1"));
@@ -78,7 +99,7 @@ TEST_F(DelayedRequest, DoesNotMoveACacheKeyBack) {
   EXPECT_EQ(clone_cache({"key"}).route.layers.back().volume_id, new_id);
 }
 
-TEST_F(DelayedRequest, DoesNotCreateADeletedVolumeAgain) {
+TEST_P(DelayedRequest, DoesNotCreateADeletedVolumeAgain) {
   ASSERT_OK(call_with_held_attempt(false, &RootClient::create_volume,
                                    CreateVolumeOptions{"volume", {kMiB}}));
   ASSERT_OK(call_root(&RootClient::delete_volume, "volume"));
@@ -89,7 +110,7 @@ TEST_F(DelayedRequest, DoesNotCreateADeletedVolumeAgain) {
   EXPECT_ERROR(call_root(&RootClient::find_volume, "volume"), ErrorCode::kNotFound);
 }
 
-TEST_F(DelayedRequest, DoesNotRemoveAReplacementNode) {
+TEST_P(DelayedRequest, DoesNotRemoveAReplacementNode) {
   SimulatedNode& node = cluster.get_node(6);
   node.kill_anchor();
   ASSERT_OK(call_with_held_attempt(false, &RootClient::remove_node, node.get_name()));
@@ -101,7 +122,7 @@ TEST_F(DelayedRequest, DoesNotRemoveAReplacementNode) {
   EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
 }
 
-TEST_F(DelayedRequest, DoesNotCancelALaterDrain) {
+TEST_P(DelayedRequest, DoesNotCancelALaterDrain) {
   const SimulatedNode& node = cluster.get_node(6);
   ASSERT_OK(call_with_held_attempt(false, &RootClient::drain_node, node.get_name(), false));
   ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), true));
@@ -111,7 +132,7 @@ TEST_F(DelayedRequest, DoesNotCancelALaterDrain) {
   EXPECT_EQ(get_node_summary(node).state(), control::NODE_DRAINING);
 }
 
-TEST_F(DelayedRequest, DoesNotCancelALaterUpgrade) {
+TEST_P(DelayedRequest, DoesNotCancelALaterUpgrade) {
   cluster.get_node(1).stop_daemon();  // The upgrade waits, so the root leader does not restart.
   cluster.get_node(2).stop_daemon();
   cluster.advance_time(4s);
@@ -123,7 +144,7 @@ TEST_F(DelayedRequest, DoesNotCancelALaterUpgrade) {
   EXPECT_EQ(get_status().upgrade().state(), control::UPGRADE_RUNNING);
 }
 
-TEST_F(DelayedRequest, ARetryDoesNotRemoveAReplacementNode) {
+TEST_P(DelayedRequest, ARetryDoesNotRemoveAReplacementNode) {
   SimulatedNode& node = cluster.get_node(6);
   node.kill_anchor();
   filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
