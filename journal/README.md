@@ -491,6 +491,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The CPU time of a reader's update depended on the scheduler](bugs/update-cpu-time-depends-on-placement.md)
 - [`volume update --ttl` made the partial copy of a salvage readable](bugs/update-unmarks-partial-copy.md)
 - [`cluster upgrade --finalize` reported success while an older daemon led the root](bugs/finalization-by-an-older-root.md)
+- [A paused anchor rolled back to a daemon that refused its marked segment](bugs/paused-anchor-rolls-back-after-finalization.md)
 - [An upgrade lost its rate and its missing nodes with the root leader](bugs/upgrade-forgets-its-progress.md)
 - [`volume verify` reported a replica that it had just repaired](bugs/verify-reports-repaired-replica.md)
 - [A second cluster issued the volume ids of the first](bugs/volume-ids-repeat-in-a-new-cluster.md)

@@ -20,3 +20,5 @@ A deadline alone does not suffice, because the duplicate can arrive within it. R
 and stay exposed. The attempt of a client that is killed can start until the call's deadline, at most 8.5 s later.
 
 **Tests.** `DelayedRequest.*`.
+
+**With gateways.** `DelayedRequest.*` holds the attempt on each of three paths: from the client to the leader, from the client to its gateway, and from the gateway to the leader. Each test asserts that the path was taken.

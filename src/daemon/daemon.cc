@@ -25,7 +25,8 @@ Result<std::unique_ptr<Daemon>> Daemon::open(Runtime& runtime, MutableBytes memo
       runtime, **data_plane,
       NodeAgentOptions{.node = std::move(options.node),
                        .tuning = options.control_tuning,
-                       .request_upgrade = std::move(options.request_upgrade)});
+                       .request_upgrade = std::move(options.request_upgrade),
+                       .is_anchor_late = std::move(options.is_anchor_late)});
   std::unique_ptr<Daemon> daemon(new Daemon(runtime, std::move(*data_plane), std::move(agent)));
   daemon->connect_node_cache();
   runtime.set_accept_handler(*daemon->guard_);

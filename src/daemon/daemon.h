@@ -27,6 +27,8 @@ struct DaemonOptions {
   // Asks the anchor to run the binary at `daemon_path`, and returns at once. A later generation
   // finds the outcome in node.last_upgrade. May be called again with the same upgrade_id.
   std::function<void(std::uint64_t upgrade_id, const std::string& daemon_path)> request_upgrade;
+  // Returns whether the anchor has yet to notice this daemon's progress.
+  std::function<bool()> is_anchor_late = [] { return false; };
 };
 
 // Registers itself as the runtime's accept handler, and its parts as pollers. The destructor never

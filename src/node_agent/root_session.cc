@@ -72,7 +72,7 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
                .handle_leader = [this](const Path& path,
                                        const auto& /*response*/) { handle_leader(path); }}),
       reporter_(host),
-      marker_(runtime, host) {
+      marker_(runtime, host, options.is_anchor_late) {
   for (const Address& address : options.node.seed_addresses) {
     finder_.add_address(address);
   }

@@ -21,6 +21,7 @@ struct NodeAgentOptions {
   NodeInfo node;
   ControlTuning tuning;
   std::function<void(std::uint64_t upgrade_id, const std::string& daemon_path)> request_upgrade;
+  std::function<bool()> is_anchor_late = [] { return false; };
 };
 
 class RootSession final : private ConnectionHandler {

@@ -8,12 +8,14 @@
 namespace ramvol {
 namespace {
 
-// The anchor does not count a pause. Counting short steps leaves pauses out here too.
+// The anchor counts neither its own pause nor one of the daemon. Short steps leave both out here.
 constexpr Duration kRollbackStep = 250ms;
 
 }  // namespace
 
-SegmentMarker::SegmentMarker(Runtime& runtime, ReplicaHost& host) : host_(host), timers_(runtime) {
+SegmentMarker::SegmentMarker(Runtime& runtime, ReplicaHost& host,
+                             std::function<bool()> is_anchor_late)
+    : host_(host), is_anchor_late_(std::move(is_anchor_late)), timers_(runtime) {
   const SegmentUsage usage = host.get_segment_usage();
   if (usage.has_run_older_daemon && usage.feature_level < kMaxFeatureLevel) {
     remaining_step_count_ = ControlTuning::kRollbackPeriod / kRollbackStep;
@@ -22,7 +24,8 @@ SegmentMarker::SegmentMarker(Runtime& runtime, ReplicaHost& host) : host_(host),
 }
 
 void SegmentMarker::count_down() {
-  if (--remaining_step_count_ > 0) {
+  remaining_step_count_ -= is_anchor_late_() ? 0 : 1;
+  if (remaining_step_count_ > 0) {
     timers_.schedule(kRollbackStep, [this] { count_down(); });
   }
 }

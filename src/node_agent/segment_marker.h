@@ -9,7 +9,7 @@ namespace ramvol {
 
 class SegmentMarker {
  public:
-  SegmentMarker(Runtime& runtime, ReplicaHost& host);
+  SegmentMarker(Runtime& runtime, ReplicaHost& host, std::function<bool()> is_anchor_late);
 
   // Does nothing while a rollback is possible, or for a level that this daemon does not support.
   void mark_segment(std::uint32_t feature_level);
@@ -18,6 +18,7 @@ class SegmentMarker {
   void count_down();
 
   ReplicaHost& host_;
+  std::function<bool()> is_anchor_late_;
   TimerQueue timers_;
   int remaining_step_count_ = 0;  // Of the rollback period.
 };

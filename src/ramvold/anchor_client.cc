@@ -1,7 +1,9 @@
 #include "ramvold/anchor_client.h"
 
 #include <absl/strings/numbers.h>
+#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -66,6 +68,11 @@ Time AnchorClient::report_progress(Time now) {
     progress_time_ = now + kProgressInterval;
   }
   return progress_time_;
+}
+
+bool AnchorClient::has_unread_messages() const {
+  int unread_bytes = 0;
+  return ioctl(channel_.get(), SIOCOUTQ, &unread_bytes) == 0 && unread_bytes > 0;
 }
 
 void AnchorClient::request_upgrade(std::uint64_t upgrade_id, const std::string& path) const {

@@ -27,6 +27,8 @@ class AnchorClient {
   void report_failure(const Error& error) const;
   // Must be called from the event loop. Returns the time of the next report.
   Time report_progress(Time now);
+  // Returns whether the anchor has yet to read a message, as while it is paused.
+  [[nodiscard]] bool has_unread_messages() const;
   void request_upgrade(std::uint64_t upgrade_id, const std::string& path) const;
 
  private:

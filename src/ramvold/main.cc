@@ -146,7 +146,8 @@ Result<void> run_daemon(AnchorClient& anchor) {
       {.node = node,
        .node_cache = {{.max_bytes = start->parameters.node_cache_bytes},
                       std::bind_front(&SlabPool::allocate_slab, &slab_pool)},
-       .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor))});
+       .request_upgrade = std::bind_front(&AnchorClient::request_upgrade, std::cref(anchor)),
+       .is_anchor_late = std::bind_front(&AnchorClient::has_unread_messages, std::cref(anchor))});
   RAMVOL_RETURN_IF_ERROR(daemon);
 
   ProgressPoller poller(**loop, (*daemon)->get_data_plane(), *populator, anchor);

@@ -1,11 +1,15 @@
 """The anchors of earlier releases, which an upgrade does not replace."""
 
+import time
+
 import pytest
 
 from harness import namespace_cluster
-from harness.processes import is_alive
-from harness.programs import RAMVOLD
-from harness.releases import get_released_program, requires_releases, run_released_cluster
+from harness.processes import is_alive, pause_processes
+from harness.programs import RAMVOLD, assert_error
+from harness.releases import (
+    get_daemon_path, get_released_program, requires_releases, run_released_cluster
+)
 from harness.stored_data import MIB, StoredData
 from test_node_cache import SealedTree
 from test_released_upgrade import finalize_upgrade, upgrade_daemons
@@ -51,3 +55,24 @@ def test_upgrade_that_ends_an_anchor_loses_nothing_and_can_be_repeated(
         upgrade_daemons(cluster, RAMVOLD)
         finalize_upgrade(cluster)
         stored_data.assert_intact()
+
+
+def test_failed_upgrade_after_a_finalization_returns_to_the_new_daemon(
+    cluster_directory_factory, release
+):
+    """A paused anchor keeps the old daemon as its fallback for longer."""
+    with run_released_cluster(cluster_directory_factory(), 3, "256MiB", release) as old_cluster:
+        cluster = old_cluster.use_current_program()
+        cluster.write_volume(cluster.create_volume("disk", kind="block"), b"saved")
+        upgrade_daemons(cluster, RAMVOLD)
+        with pause_processes(list(cluster.anchors.values())):
+            time.sleep(9)
+        finalize_upgrade(cluster)
+
+        old_daemon = get_daemon_path(old_cluster)
+        result = cluster.run("cluster", "upgrade", "--daemon", old_daemon, check=False)
+
+        assert "rolled back" in assert_error(result, "invalid_argument")
+        cluster.wait_until_settled()
+        assert {cluster.get_daemon(name).exe() for name in cluster.anchors} == {str(RAMVOLD)}
+        assert cluster.read_volume("disk", 5) == b"saved"
