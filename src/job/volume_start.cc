@@ -308,11 +308,14 @@ Result<void> MountedVolumes::mount_cache(const std::function<bool()>& is_cancell
 Result<void> MountedVolumes::mount_volumes(const std::vector<MountRequest>& requests,
                                            const std::function<bool()>& is_cancelled) {
   for (const MountRequest& request : requests) {
-    if (request.is_private() && stack_->has_volume_token()) {
+    if ((request.is_private() || request.release_action != ReleaseAction::kKeep) &&
+        stack_->has_volume_token()) {
       return make_error(ErrorCode::kPermissionDenied,
                         "{} needs the token of a tenant or the cluster secret, but the "
                         "configuration has the token of one volume",
-                        request.cache ? "--cache" : "--output");
+                        request.cache    ? "--cache"
+                        : request.output ? "--output"
+                                         : "--seal or --rm");
     }
     if (request.cache && requests.size() > 1) {
       job_caches_.push_back(request.cache->keys);
