@@ -109,7 +109,8 @@ Result<void> verify_layers(const CommandContext& context, ClusterClient& client,
   for (const VolumeRoute& layer : clone.layers) {
     const Result<VolumeRoute> route = find_layer_route(client, layer);
     if (!context.is_json) {
-      print_line(fmt::format("\nLayer {}", route ? route->name : layer.name));
+      print_line("");
+      print_line(fmt::format("Layer {}", route ? route->name : layer.name));
     }
     Json report;
     const Result<void> result = route.and_then(

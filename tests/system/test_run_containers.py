@@ -70,7 +70,7 @@ def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, e
 
 @pytest.mark.parametrize("script", [
     f"{OPEN_WRITER} & {UNTIL_READY}; kill -KILL $!; wait; sleep 2",
-    f"{OPEN_WRITER} & {UNTIL_READY}; kill $!",
+    f"{OPEN_WRITER} & {UNTIL_NOTICED}; kill $!",
     "sleep 600 & (echo first > $0/a)",
     "(echo first > $0/a; sleep 1; exit 1) || true",
 ], ids=["killed-by-the-command", "terminated-by-the-command", "no-writer", "handled-failure"])
