@@ -503,6 +503,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A volume that was created with two replicas did not survive one lost anchor](bugs/creation-returned-with-two-replicas.md)
 - [A large discard stalled three daemons](bugs/large-discard-stalled-daemons.md)
 - [A leader's uncommitted entries stopped its group, or filled its node](bugs/leader-kept-uncommitted-entries.md)
+- [A freed layer reappeared as `lost` after a root recovery](bugs/freed-layer-reappeared.md)
 - [A swap of voters lost a volume with two live voters](bugs/voter-swap.md)
 - [`--wait` failed without a fault](bugs/wait-fails-without-fault.md)
 - [A client's exit caused a false warning](bugs/warning-for-an-exited-client.md)

@@ -59,6 +59,9 @@ bool is_outdated_record(const ClusterState& state, const Volume& volume) {
   if (!state.is_from_earlier_epoch(volume.volume_id) || volume.lineage.has_served()) {
     return false;
   }
+  if (volume.replicas.empty() && volume.parameters.is_deleted != 0) {  // From a layer's tombstone.
+    return state.has_complete_inventory();
+  }
   const std::size_t deleted_count = std::ranges::count_if(volume.replicas, [](const auto& replica) {
     return replica.is_voter() && replica.is_absent() && !replica.node->is_gone();
   });

@@ -154,10 +154,17 @@ void TombstoneSender::send_tombstones() {
       changes_by_receiver[(first_index + offset) % receivers.size()].push_back(&changes);
     }
   }
+  // Unlike other tombstones, that of a layer becomes wrong once the layer is freed.
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    if (receivers[index]->has_layer_tombstones) {
+      changes_by_receiver.try_emplace(index);
+    }
+  }
   for (const auto& [receiver_index, assigned_changes] : changes_by_receiver) {
     Node& node = *receivers[receiver_index];
     control::NodeCommand command;
     *command.mutable_store_tombstones() = encode_tombstones(assigned_changes);
+    node.has_layer_tombstones = !command.store_tombstones().layers().empty();
     if (std::string bytes = command.SerializeAsString(); bytes != node.sent_tombstones) {
       node.sent_tombstones = std::move(bytes);
       context_.send_command(node, std::move(command));

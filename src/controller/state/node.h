@@ -53,6 +53,7 @@ struct Node {
   std::uint64_t view_version = 0;         // Of the last view that it was sent.
   std::uint64_t grantor_set_version = 0;  // That it has, or was sent.
   std::string sent_tombstones;            // The last such command.
+  bool has_layer_tombstones = false;      // From this leader, in any session.
 
   // It has just joined. After a recovery of the root, it may have replicas that no record has.
   bool is_joining = false;

@@ -529,6 +529,52 @@ TEST_P(LossOfAllVoters, KeepsTheDeletionOfAKeyWithSilentNodes) {
   EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 0);
 }
 
+class FreedLayer : public RecoveredRoot {
+ protected:
+  // Deletes a parent while one of its nodes is silent, and frees it after that node's return.
+  void free_layer(bool restarts_root_leader) {
+    const Nodes nodes =
+        get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+    ASSERT_OK(clone_volume("parent", "clone"));
+    nodes[1]->stop_daemon();
+    ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+    cluster.advance_time(7s);
+    nodes[1]->start_daemon();
+    if (restarts_root_leader) {
+      cluster.get_leader(get_root_id()).crash_daemon();
+    }
+    ASSERT_OK(call_root(&RootClient::delete_volume, "clone"));
+    ASSERT_TRUE(wait_for_volumes({}));
+    cluster.advance_time(40s);  // The root erases its record meanwhile.
+    // That displaces the layer from its nodes' recent deletions.
+    for (int count = 0; count < 3 * ControlTuning::kMaxRecentDeletionCount; ++count) {
+      ASSERT_OK(create_volume("other", kMiB, nodes[count % 3]->get_name()));
+      ASSERT_OK(call_root(&RootClient::delete_volume, "other"));
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(HasSurvivors, FreedLayer, testing::Values(true));
+
+TEST_P(FreedLayer, DoesNotReappearBesideASilentNode) {
+  free_layer(/*restarts_root_leader=*/false);
+  lose_root();
+  cluster.get_nodes().back().stop_daemon();
+
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::list_volumes).value().size(), 0);
+}
+
+TEST_P(FreedLayer, DoesNotReappearFromTheTombstonesOfAnEarlierLeader) {
+  free_layer(/*restarts_root_leader=*/true);
+  lose_root();
+
+  recover_root();
+
+  EXPECT_EQ(call_root(&RootClient::list_volumes).value().size(), 0);
+}
+
 TEST_P(LossOfAllVoters, KeepsTheDeletionOfALayerWithSilentNodes) {
   const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
   place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, nodes);
