@@ -12,3 +12,5 @@ answer is wrong in one of them. `no_quorum` would hide every real loss in a clus
 **What has narrowed it.** The root now also invites the addresses of removed nodes, so a new anchor there learns of it unless the network prevents that.
 
 **Test.** `FalseLoss.DISABLED_IsNotReportedAfterBothGroupsHaveLeftTheFirstNodes`, which is expected to fail.
+
+**Checked again.** The first history could only be excluded by keeping both groups on A and B until C has heard of the new nodes. One dead node of the first three would then block every later rebuild, until an operator removed it.

@@ -62,6 +62,12 @@ def test_one_way_cuts_with_a_fast_clock():
     run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")
 
 
+@mark_known_issue("writes wait for the end of a copy once its log is full",
+                  failure="writer.write_bytes(")
+def test_writes_beyond_a_full_copy_log():
+    run_disabled_test("sim_test", "CopyLog.DISABLED_TakesMoreWritesThanFitItsShareOfThePool")
+
+
 @mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild",
                   failure="wait_until_rebuilt()")
 def test_rebuild_with_an_irreparable_page():

@@ -230,6 +230,17 @@ TEST_F(CopyLog, LeavesMemoryForTheCopyAndForOtherVolumes) {
   finish_copy();
 }
 
+// This is a known issue: neither a copy log nor a pinned log shrinks before the end of the copy.
+TEST_F(CopyLog, DISABLED_TakesMoreWritesThanFitItsShareOfThePool) {
+  node_a.kill_anchor();
+  write_texts();
+  suspend_copy();
+
+  for (int count = 0; count < 16; ++count) {
+    ASSERT_OK(writer.write_bytes(0, std::string(kMiB, 'y')));
+  }
+}
+
 TEST_F(CopyLog, LetsTheLostLeaderBeReplaced) {
   node_a.kill_anchor();
   write_texts();

@@ -73,6 +73,28 @@ TEST_F(VoterSwap, DISABLED_SurvivesTheLossOfTheLeaderAndTheNewReplica) {
   EXPECT_TRUE(has_leader);
 }
 
+// Nodes B and C get the same entries as in the previous test, so they cannot resume there either.
+TEST_F(VoterSwap, ElectsNoSurvivorThatMayLackAnAcknowledgedWrite) {
+  ASSERT_OK(writer.write_bytes(0, "saved"));
+  request_replacement(node_a, 1, ReplicaId{3}, learner);
+  ASSERT_TRUE(cluster.wait_until([&] { return node_b.get_status(volume_id)->joint_version != 0; }));
+  filter_frames(FrameAction::kDrop, [&](const Host& source, const Host& target, const Frame&) {
+    return &source != &writer.get_client() && (&target == &node_b || &target == &node_c);
+  });
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return node_a.get_status(volume_id)->configuration.find_member(ReplicaId{3}) == nullptr;
+  }));
+  ASSERT_OK(writer.write_bytes(0, "later"));
+
+  node_a.kill_anchor();
+  node_d.kill_anchor();
+  clear_frame_filter();
+  network.reset_connections(node_b);
+
+  EXPECT_NE(node_b.get_status(volume_id)->joint_version, 0);
+  EXPECT_FALSE(cluster.wait_until([&] { return cluster.find_leader(volume_id); }));
+}
+
 TEST(DrainedVoter, StaysIfItsOnlySuccessorFails) {
   RootScenario scenario({.node_count = 4});
   SimulatedCluster& cluster = scenario.cluster;
