@@ -378,6 +378,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An outage counted toward a reader's limit on reloads](bugs/outage-counted-as-reloads.md)
 - [An outage of 7 s ended an attachment](bugs/outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bugs/outage-ends-ttl.md)
+- [An overloaded root leader took its backlog for silence](bugs/overloaded-root-suspected-its-nodes.md)
 - [A machine whose link was bounded by packets collapsed](bugs/packet-bound-link-collapsed.md)
 - [With `--write-back`, a change by path returned unsaved](bugs/path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bugs/path-not-bypassed.md)

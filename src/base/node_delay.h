@@ -1,6 +1,8 @@
 // The result of a node's DelayMeter, and its comparison with those of other nodes.
 #pragma once
 
+#include <cstdint>
+
 #include "base/time.h"
 
 namespace ramvol {
@@ -11,6 +13,13 @@ inline constexpr Duration kMinSlowNodeDelay = 40ms;
 struct NodeDelay {
   Duration median{};
   Duration upper_quartile{};
+};
+
+// What the root leader's own work may contribute to the delay of its node.
+enum class RootLoad : std::uint8_t {
+  kNormal,
+  kSaturated,     // It has a backlog of requests, and answers them.
+  kAfterSilence,  // Many nodes were just silent while it was fast. Their return is a burst.
 };
 
 // Returns whether one node should leave its work to another. If an overload reaches the whole

@@ -213,7 +213,8 @@ void LeaderFinder::probe_next_candidate() {
   for (; !round_queue_.empty(); round_queue_.pop_front()) {
     const Address address = round_queue_.front();
     Candidate& candidate = candidates_[address];
-    if (candidate.is_probing || candidate.probed_round == round_) {
+    if (candidate.is_probing || candidate.probed_round == round_ ||
+        (options_.should_skip_node && options_.should_skip_node(address))) {
       continue;
     }
     candidate.is_probing = true;

@@ -29,6 +29,7 @@ class LeaderFinder {
     std::function<void(const control::ClusterView&)> handle_view;  // Optional.
     // With the answer of the leader or a ready gateway. The search has stopped.
     std::function<void(const Path&, const control::Response&)> handle_leader;
+    std::function<bool(const Address&)> should_skip_node;  // Optional. Asked before each probe.
   };
 
   // `channel` must not call back after the finder is destroyed.
@@ -143,7 +144,7 @@ class LeaderFinder {
   Result<void> release_check_;     // Of the last leader that this search has found.
   Time start_time_{};
   Time success_time_ = Time::min();  // When a search has last found the leader.
-  Time overload_time_{};
+  Time overload_time_ = Time::min();
   Time other_node_time_{};  // When a round next probes nodes outside the root group.
   bool is_searching_ = false;
   bool is_backing_off_ = false;

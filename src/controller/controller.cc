@@ -136,6 +136,7 @@ Time Controller::poll() {
         context_.runtime.get_time());
   }
   context_.streams.set_leader_saturated(context_.is_saturated());
+  report_own_load();
   transfer_volume_leaderships();
   adapt_to_load();
   if (context_.serves_names()) {
@@ -201,6 +202,19 @@ void Controller::adapt_to_load() {
   }
 }
 
+void Controller::report_own_load() {
+  constexpr Duration kReturnBurstTime = 10s;
+  const Time now = context_.runtime.get_time();
+  // Behind a bad link, this node would be slow before it has missed the reports of any other.
+  if (parts_->rebuilder.is_mass_silence() && state_.get_node_counts().suspect_count > 0 &&
+      host_.get_node_delay().median < kMinSlowNodeDelay) {
+    return_burst_end_time_ = now + kReturnBurstTime;
+  }
+  host_.set_root_load(now < return_burst_end_time_ ? RootLoad::kAfterSilence
+                      : context_.is_saturated()    ? RootLoad::kSaturated
+                                                   : RootLoad::kNormal);
+}
+
 std::vector<Node*> Controller::find_own_nodes() {
   return state_.find_nodes_by_address(decode_record<Address>(initial_view_.leader_address()));
 }
@@ -227,6 +241,7 @@ void Controller::transfer_volume_leaderships() {
 }
 
 void Controller::resign() {
+  host_.set_root_load(RootLoad::kNormal);
   context_.runtime.set_control_input_interval(0s);
   context_.streams.abandon_relays();
   control::Envelope envelope;

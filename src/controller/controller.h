@@ -76,6 +76,7 @@ class Controller {
   void handle_forwarded_request(ConnectionId session_id, control::Envelope& envelope);
   void flush_changes(bool has_due_work);
   void adapt_to_load();
+  void report_own_load();
   std::vector<Node*> find_own_nodes();
   void transfer_volume_leaderships();
   [[nodiscard]] std::string describe_name_refusal() const;
@@ -152,6 +153,7 @@ class Controller {
   ReplicaHost& host_;
   OverloadDetector handshake_overload_;
   Time next_transfer_time_{};
+  Time return_burst_end_time_{};
   Time next_avoidance_time_{};
   Duration input_interval_{};
   Time batch_start_time_ = kNever;  // Of the first poll that has not flushed its changes.

@@ -70,6 +70,7 @@ class SegmentDataPlane final : public DataPlane, private Poller {
   }
 
   [[nodiscard]] const DataPlaneCounters& get_counters() const override { return context_.counters; }
+  void set_root_load(RootLoad load) override { context_.raft.root_load = load; }
   [[nodiscard]] NodeDelay get_node_delay() const override {
     return context_.raft.delay_meter.get_delay();
   }

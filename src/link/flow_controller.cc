@@ -302,7 +302,7 @@ void FlowController::send_status(Peer& peer, Time now) {
 bool FlowController::has_loss_evidence(const Peer& peer) const {
   constexpr int kRoundTripsPerPayload = 4;
   const Duration margin = tuning_.target_delay + kRoundTripsPerPayload * get_excess_delay();
-  return std::ssize(remote_peers_) <= tuning_.min_attribution_peer_count ||
+  return std::ssize(remote_peers_) < tuning_.min_attribution_peer_count ||
          peer.ping_time + margin < answered_ping_time_ ||
          runtime_.is_retransmitting(peer.connection_id);
 }

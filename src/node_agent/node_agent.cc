@@ -209,7 +209,8 @@ void NodeAgent::answer_probe(const RequestOrigin& origin, const Principal& princ
   control::ProbeResponse& probe = *response.mutable_probe();
   probe.set_gateway_state(gateway_.get_state());
   probe.set_incarnation(encode_record(options_.node.incarnation));
-  probe.set_is_leader_overloaded(session_.is_leader_overloaded());
+  probe.set_is_leader_overloaded(probe.has_gateway_search() ? session_.has_heard_of_overload()
+                                                            : session_.is_leader_overloaded());
   if (principal.has_cluster_secret()) {
     probe.set_address(encode_record(options_.node.address));
     probe.set_failure_domain(options_.node.failure_domain);

@@ -66,11 +66,13 @@ RootSession::RootSession(Runtime& runtime, ReplicaHost& host, LocalState& local_
       options_(options),
       timers_(runtime),
       channel_(runtime),
-      finder_(runtime, channel_,
-              {.is_node = true,
-               .handle_view = [this](const auto& view) { learn_view(view); },
-               .handle_leader = [this](const Path& path,
-                                       const auto& /*response*/) { handle_leader(path); }}),
+      finder_(
+          runtime, channel_,
+          {.is_node = true,
+           .handle_view = [this](const auto& view) { learn_view(view); },
+           .handle_leader = [this](const Path& path,
+                                   const auto& /*response*/) { handle_leader(path); },
+           .should_skip_node = std::bind_front(&RootSession::is_awaiting_overloaded_leader, this)}),
       reporter_(host),
       marker_(runtime, host, options.is_anchor_late) {
   for (const Address& address : options.node.seed_addresses) {
@@ -131,7 +133,9 @@ void RootSession::search_leader(Duration delay) {
 }
 
 void RootSession::expedite_search() {
-  finder_.expedite_search();
+  if (!is_awaiting_overloaded_leader(leader_path_.node_address)) {
+    finder_.expedite_search();
+  }
   search_leader(0s);
 }
 
@@ -174,9 +178,28 @@ void RootSession::handle_leader(const Path& path) {
   }
 }
 
+bool RootSession::has_heard_of_overload() const {
+  return is_leader_overloaded() ||
+         runtime_.get_time() - ControlTuning::kLeaderStatusLifetime < finder_.get_overload_time();
+}
+
+// A probe would cost that leader a handshake, and wait in the same backlog as the session. The
+// other voters tell of a successor.
+bool RootSession::is_awaiting_overloaded_leader(const Address& address) const {
+  return connection_id_ != kNoConnection && address == leader_path_.node_address &&
+         may_be_in_backlog() && !is_session_broken();
+}
+
+// The leader's kernel has acknowledged everything, and the leader was overloaded not long ago.
+bool RootSession::may_be_in_backlog() const {
+  return !is_path_stalled_ && runtime_.get_time() - ControlTuning::kMaxOverloadSilence <
+                                  std::max(overload_time_, finder_.get_overload_time());
+}
+
 bool RootSession::is_session_broken() const {
   const ControlTuning& tuning = options_.tuning;
-  return unanswered_scan_count_ * tuning.scan_interval > 2 * tuning.suspect_timeout;
+  return unanswered_scan_count_ * tuning.scan_interval >
+         (may_be_in_backlog() ? ControlTuning::kMaxOverloadSilence : 2 * tuning.suspect_timeout);
 }
 
 // The interval grows with the cluster, which bounds the leader's handshakes if many nodes probe it.
@@ -319,6 +342,9 @@ void RootSession::handle_envelope(control::Envelope& envelope) {
     busy_end_time_ = envelope.leader_status().is_busy()
                          ? runtime_.get_time() + ControlTuning::kLeaderStatusLifetime
                          : Time{};
+    if (envelope.leader_status().is_saturated()) {
+      overload_time_ = runtime_.get_time();
+    }
   }
   if (envelope.has_command()) {
     const control::NodeCommand& command = envelope.command();
@@ -420,7 +446,7 @@ void RootSession::execute_command(const control::NodeCommand& command) {
     case control::NodeCommand::BODY_NOT_SET:
       store_lease_request(command.lease_renewal());
       if (command.is_leader_overloaded()) {
-        overload_end_time_ = runtime_.get_time() + options_.tuning.suspect_timeout;
+        overload_time_ = runtime_.get_time();
       }
       return;
   }

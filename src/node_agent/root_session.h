@@ -41,8 +41,11 @@ class RootSession final : private ConnectionHandler {
   LocalAccessTable& get_access_table() { return access_table_; }
   [[nodiscard]] ConnectionId get_connection_id() const { return connection_id_; }
   [[nodiscard]] bool is_leader_overloaded() const {
-    return runtime_.get_time() < overload_end_time_;
+    return runtime_.get_time() - options_.tuning.suspect_timeout < overload_time_;
   }
+  // The same, or a node has just said so in this node's search. Only clients may be told that,
+  // since two nodes would repeat it to each other forever.
+  [[nodiscard]] bool has_heard_of_overload() const;
   // Returns until when this epoch's root holds its lease on names, as far as this node knows.
   [[nodiscard]] Time get_lease_end_time() const {
     return lease_epoch_ == local_state_.get_epoch() ? lease_end_time_ : Time::min();
@@ -80,6 +83,8 @@ class RootSession final : private ConnectionHandler {
 
  private:
   void open_session(const Path& path, ConnectionId offered_id = kNoConnection);
+  [[nodiscard]] bool is_awaiting_overloaded_leader(const Address& address) const;
+  [[nodiscard]] bool may_be_in_backlog() const;
   [[nodiscard]] bool is_session_broken() const;
   void monitor_direct_path(const control::ClusterView& view);
   void probe_peer(const control::ProbePeer& command);
@@ -130,7 +135,7 @@ class RootSession final : private ConnectionHandler {
   TimerId scan_timer_;
   TimerId prompt_timer_;
   Time heartbeat_time_{};
-  Time overload_end_time_{};
+  Time overload_time_ = Time::min();  // When the leader has last said so.
   Time busy_end_time_{};
   Time stall_time_ = kNever;  // Set if the leader has answered a probe since the last frame.
   Time lease_end_time_ = Time::min();

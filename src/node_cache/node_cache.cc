@@ -30,8 +30,10 @@ std::uint64_t NodeCache::compute_capacity() const {
       unused_bytes + tuning_.overcommit_bytes);
 }
 
+// A saturated root leader has no time for the cache, and its clients would take it for a slow link.
 void NodeCache::handle_client_read(const CachedReadRequest& input) {
-  if (is_enabled() && store_.has_capacity()) {
+  if (is_enabled() && store_.has_capacity() &&
+      volume_context_.raft.root_load != RootLoad::kSaturated) {
     client_service_.handle_read(input);
   } else {
     client_service_.refuse_read(input.connection_id, input.request.tag, Verdict::kRetry);

@@ -7,10 +7,24 @@ namespace {
 
 // After one daemon's restart, that of another is likely: a rolling upgrade may be under way.
 constexpr Duration kSettleTime = 3s;
-// A burst of jobs makes a healthy root leader slow for seconds, and a failover adds to that load.
-// A saturated link exceeds this delay, and fails jobs sooner than that time.
-constexpr Duration kUrgentRootDelay = 90ms;
-constexpr Duration kMinRootSlowTime = 10s;
+
+// Returns for how long the root leader stays although it is slow. A burst of jobs makes a healthy
+// one slow too, and a failover adds to that load. A starved CPU or a link that drops packets can
+// fail jobs within seconds, while a queue only delays them.
+Duration get_min_root_slow_time(const RaftContext& context) {
+  constexpr Duration kMaxCpuDelay = 90ms;     // The controller's time slices stay below it.
+  constexpr Duration kMaxQueueDelay = 400ms;  // A handshake then exceeds the timeout of a probe.
+  constexpr Duration kBurstTime = 10s;
+  constexpr Duration kSaturationTime = 60s;
+  const Duration delay = context.delay_meter.get_delay().median;
+  if (context.delay_meter.get_tick_delay() < delay / 2) {
+    const bool is_link_failing = context.flow.is_saturated() || delay >= kMaxQueueDelay;
+    return is_link_failing && context.root_load != RootLoad::kAfterSilence ? 0s : kBurstTime;
+  }
+  return delay >= kMaxCpuDelay                       ? 0s
+         : context.root_load == RootLoad::kSaturated ? kSaturationTime
+                                                     : kBurstTime;
+}
 
 }  // namespace
 
@@ -99,8 +113,8 @@ void LeadershipTransfer::transfer_if_slow(bool has_overdue_write) {
     state_.min_resignation_time = now + RaftState::kMinResignationInterval;
     return;
   }
-  if (is_root_volume(state_.store.identity->volume_id) && delay < kUrgentRootDelay &&
-      now - *slow_start_time_ < kMinRootSlowTime) {
+  if (is_root_volume(state_.store.identity->volume_id) &&
+      now - *slow_start_time_ < get_min_root_slow_time(context)) {
     return;
   }
   // The writes of this machine would still cross its link, and then come back to this replica.

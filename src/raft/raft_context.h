@@ -35,6 +35,7 @@ struct RaftContext {
   absl::flat_hash_map<Incarnation, std::shared_ptr<std::uint64_t>> link_lag_pages;  // See LinkLag.
   BacklogGate backlog_gate;
   DelayMeter delay_meter;
+  RootLoad root_load = RootLoad::kNormal;  // Valid while this node leads the root group.
   NodeHeartbeats node_heartbeats{runtime, peers, tuning};
   std::vector<Bytes> payload_parts;  // Scratch space for one send.
 

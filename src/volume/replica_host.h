@@ -101,6 +101,8 @@ class ReplicaHost {
   [[nodiscard]] virtual SegmentUsage get_segment_usage() const = 0;
   [[nodiscard]] virtual const DataPlaneCounters& get_counters() const = 0;
   [[nodiscard]] virtual NodeDelay get_node_delay() const = 0;
+  // A root leader whose delay may come from its own load hands over later.
+  virtual void set_root_load(RootLoad load) = 0;
 
   // Marks the segment for good.
   virtual void store_feature_level(std::uint32_t feature_level) = 0;

@@ -198,7 +198,8 @@ void VolumeCreator::check_plan(Creation& creation, Volume& volume) {
                           clock_.get_elapsed() >= creation.report_deadline &&
                           !context_.runtime.has_unread_control_input();
   for (const PlacedReplica& replica : volume.replicas) {
-    if (!replica.observation && is_overdue) {
+    // A new leader may not have invited a node yet, and gives each its own time to register.
+    if (!replica.observation && is_overdue && replica.node->liveness != Liveness::kReconnecting) {
       replica.node->slow_end_time = now + context_.tuning.slow_node_duration;
       // A busy root is often late itself, and another plan would add to its load.
       if (!context_.is_busy() ||

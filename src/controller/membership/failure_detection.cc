@@ -51,8 +51,13 @@ void Membership::check_node(Node& node) {
     return;
   }
   const Duration silence = get_silence(node);
+  // The node's new session may wait among this leader's handshakes, or behind its other input.
+  const bool has_backlog =
+      context_.is_saturated() || context_.overload.has_lasting_backlog(context_.runtime.get_time());
+  const Duration backlog_time = has_backlog ? tuning.suspect_timeout : 0s;
   const Duration reconnect_time_left =
-      node.reconnect_deadline ? *node.reconnect_deadline - clock_.get_elapsed() : Duration::max();
+      node.reconnect_deadline ? *node.reconnect_deadline + backlog_time - clock_.get_elapsed()
+                              : Duration::max();
   if (node.is_reporting() ? silence >= tuning.suspect_timeout : reconnect_time_left <= 0s) {
     mark_suspect(node);
   }

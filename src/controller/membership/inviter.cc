@@ -12,16 +12,27 @@ Inviter::~Inviter() {
 
 void Inviter::invite_node(Node& node, const control::ClusterView& view) {
   const ConnectionId connection_id = context_.runtime.connect(node.address, *this);
-  connections_[connection_id] = {
-      &node, context_.timers.schedule(ControlTuning::kProbeTimeout, [this, connection_id] {
-        finish_invitation(connection_id, tl::unexpected(RpcFailure::kUnanswered));
-      })};
+  connections_[connection_id] = {&node};
+  clock_.advance();
+  check_timeout(connection_id, clock_.get_elapsed() + ControlTuning::kProbeTimeout);
   control::Envelope envelope;
   control::ProbeRequest& probe = *envelope.mutable_request()->mutable_probe();
   *probe.mutable_view() = view;
   probe.set_is_invitation(true);
   probe.set_offers_connection(true);
   send_envelope(context_.runtime, connection_id, envelope);
+}
+
+// The node may already run its session on the connection.
+void Inviter::check_timeout(ConnectionId connection_id, Duration deadline) {
+  if (clock_.get_elapsed() >= deadline) {
+    return finish_invitation(connection_id, tl::unexpected(RpcFailure::kUnanswered));
+  }
+  connections_.at(connection_id).timeout_timer =
+      context_.timers.schedule(clock_.get_check_delay(deadline), [=, this] {
+        clock_.advance();
+        check_timeout(connection_id, deadline);
+      });
 }
 
 void Inviter::handle_frame(ConnectionId connection_id, const Frame& frame) {

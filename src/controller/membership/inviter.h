@@ -8,6 +8,7 @@
 
 #include "control/rpc_channel.h"
 #include "controller/controller_context.h"
+#include "controller/membership/input_clock.h"
 
 namespace ramvol {
 
@@ -20,8 +21,8 @@ class Inviter final : private ConnectionHandler {
     std::function<void(ConnectionId)> handle_close;
   };
 
-  Inviter(ControllerContext& context, Handlers handlers)
-      : context_(context), handlers_(std::move(handlers)) {}
+  Inviter(ControllerContext& context, InputClock& clock, Handlers handlers)
+      : context_(context), clock_(clock), handlers_(std::move(handlers)) {}
   ~Inviter() override;
 
   // `node` must exist until its result.
@@ -35,9 +36,11 @@ class Inviter final : private ConnectionHandler {
 
   void handle_frame(ConnectionId connection_id, const Frame& frame) override;
   void handle_close(ConnectionId connection_id, CloseReason reason) override;
+  void check_timeout(ConnectionId connection_id, Duration deadline);
   void finish_invitation(ConnectionId connection_id, const RpcResult& result);
 
   ControllerContext& context_;
+  InputClock& clock_;
   Handlers handlers_;
   std::map<ConnectionId, Connection> connections_;
 };

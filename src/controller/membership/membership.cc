@@ -30,11 +30,12 @@ Duration get_reconnect_timeout(const ControlTuning& tuning, const Node& node) {
 Membership::Membership(ControllerContext& context, control::ClusterView view)
     : context_(context),
       state_(context.state),
-      inviter_(context, {std::bind_front(&Membership::handle_probe_result, this),
-                         std::ref(envelope_handler), std::ref(close_handler)}),
-      invitations_(context, context.tuning.max_active_invitations,
+      inviter_(context, clock_,
+               {std::bind_front(&Membership::handle_probe_result, this), std::ref(envelope_handler),
+                std::ref(close_handler)}),
+      invitations_(context, clock_, context.tuning.max_active_invitations,
                    std::bind_front(&Membership::invite_node, this)),
-      inventory_pages_(context, context.tuning.max_active_inventory_pages,
+      inventory_pages_(context, clock_, context.tuning.max_active_inventory_pages,
                        std::bind_front(&Membership::request_inventory_page, this)),
       view_(std::move(view)) {
   advance_clock();

@@ -22,8 +22,8 @@ class Membership {
   Membership(ControllerContext& context, control::ClusterView view);
 
   // Must be called at least every kMaxClockStep.
-  void advance_clock() { clock_.advance(context_.runtime.get_time()); }
-  static constexpr Duration kMaxClockStep = 500ms;
+  void advance_clock() { clock_.advance(); }
+  static constexpr Duration kMaxClockStep = InputClock::kMaxStep;
 
   void handle_report(ConnectionId connection_id, const control::NodeReport& report);
   void handle_close(ConnectionId connection_id);
@@ -99,10 +99,10 @@ class Membership {
 
   ControllerContext& context_;
   ClusterState& state_;
+  InputClock clock_{context_.runtime};
   Inviter inviter_;
   NodePacer invitations_;
   NodePacer inventory_pages_;
-  RunningClock clock_{kMaxClockStep};
   Duration warm_up_deadline_;
   std::map<ConnectionId, Node*> sessions_;
   control::ClusterView view_;

@@ -19,12 +19,21 @@ void NodePacer::enqueue_last(const Node& node) {
 void NodePacer::start_step(Node& node) {
   queued_nodes_.erase(node.incarnation);
   if (start_step_(node)) {
-    context_.timers.reschedule(active_timers_[node.incarnation], context_.tuning.paced_step_timeout,
-                               [this, incarnation = node.incarnation] {
-                                 active_timers_.erase(incarnation);
-                                 schedule_steps();
-                               });
+    clock_.advance();
+    check_timeout(node.incarnation, clock_.get_elapsed() + context_.tuning.paced_step_timeout);
   }
+}
+
+void NodePacer::check_timeout(const Incarnation& incarnation, Duration deadline) {
+  if (clock_.get_elapsed() >= deadline) {
+    active_timers_.erase(incarnation);
+    return schedule_steps();
+  }
+  context_.timers.reschedule(active_timers_[incarnation], clock_.get_check_delay(deadline),
+                             [=, this] {
+                               clock_.advance();
+                               check_timeout(incarnation, deadline);
+                             });
 }
 
 void NodePacer::finish_step(const Node& node) {

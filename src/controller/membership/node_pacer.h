@@ -9,15 +9,17 @@
 #include <set>
 
 #include "controller/controller_context.h"
+#include "controller/membership/input_clock.h"
 
 namespace ramvol {
 
 class NodePacer {
  public:
   // `start_step` returns false if the node no longer needs the step.
-  NodePacer(ControllerContext& context, std::size_t max_active_count,
+  NodePacer(ControllerContext& context, InputClock& clock, std::size_t max_active_count,
             std::function<bool(Node&)> start_step)
       : context_(context),
+        clock_(clock),
         max_active_count_(max_active_count),
         start_step_(std::move(start_step)) {}
 
@@ -32,10 +34,12 @@ class NodePacer {
   void finish_step(const Node& node);
 
  private:
+  void check_timeout(const Incarnation& incarnation, Duration deadline);
   void schedule_steps();
   void start_queued_steps();
 
   ControllerContext& context_;
+  InputClock& clock_;
   std::size_t max_active_count_;
   std::function<bool(Node&)> start_step_;
   std::deque<Incarnation> queue_;  // Also has nodes that start_step() has taken out of the set.

@@ -25,6 +25,8 @@ class Rebuilder {
   // Says what happens to the missing replica of `volume`. Empty if nothing does.
   [[nodiscard]] std::string describe_rebuild(const Volume& volume) const;
 
+  [[nodiscard]] bool is_mass_silence() const;
+
  private:
   using QueueKey = std::pair<RebuildPriority, VolumeId>;
 
@@ -40,7 +42,6 @@ class Rebuilder {
   void start_rebuild(Volume& volume, const RebuildPlan& plan);
   // Returns whether space for a new replica of `volume` is being freed.
   bool reclaim_space(const Volume& volume, SpaceLimit space_limit);
-  [[nodiscard]] bool is_mass_silence() const;
   [[nodiscard]] std::string describe_blockage(const Volume& volume, const QueueEntry& entry) const;
 
   ControllerContext& context_;

@@ -293,8 +293,10 @@ TEST_F(Clones, KeepTheirLayersAcrossARecoveryOfTheRootWithoutItsRecords) {
                    ? FrameAction::kDrop
                    : FrameAction::kDeliver;
       });
-  const VolumeId parent_id = create_parent("parent", "inherits");
   // A plan is replaced only once one of its nodes has answered, so one must be no root voter.
+  const VolumeId parent_id =
+      create_files_volume({"parent", {4 * kMiB}, "node-8"}).value().volume_id;
+  ASSERT_OK(write_and_release(parent_id, "inherits"));
   const VolumeId clone_id =
       create_files_volume({.name = "clone", .near_node = "node-9", .parent_name = "parent"})
           .value()

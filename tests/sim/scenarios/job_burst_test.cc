@@ -2,11 +2,13 @@
 // group, creates a volume, and deletes it. With RAMVOL_SIM_NODE_COUNT=1000, a burst has 40,000
 // jobs.
 #include <absl/strings/numbers.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 #include <list>
 
 #include "base/error.h"
+#include "sim/runtime/log_listener.h"
 #include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
@@ -215,6 +217,45 @@ TEST(RootOverload, DefersAttemptsThatExpireInTheLeadersQueue) {
   EXPECT_TRUE(scenario.wait_for_jobs());
   EXPECT_GT(deferral_count, 0);
   scenario.network.set_frame_filter({});
+}
+
+// The heartbeats alone take a third of the leader's time, and a handshake takes 12 ms.
+TEST(RootOverload, GetsFewConnectionsAndKeepsServingWithAThirtiethOfACore) {
+  JobStarts scenario(kMaxFeatureLevel, /*node_count=*/400);
+  const Host* leader = &scenario.cluster.get_leader(scenario.get_root_id());
+  std::size_t connection_count = 0;
+  scenario.network.set_connect_observer([&](const Host& source, const Host& destination) {
+    connection_count += &source == leader || &destination == leader ? 1 : 0;
+  });
+  scenario.set_voter_cpu_costs(30);
+
+  const double throughput = scenario.offer_jobs(200, 12s);
+
+  scenario.network.set_connect_observer({});
+  EXPECT_GT(throughput, 80);
+  EXPECT_LT(connection_count, 100);
+  EXPECT_TRUE(scenario.wait_for_jobs());
+  EXPECT_EQ(scenario.cluster.get_raft_term(scenario.get_root_id()), RaftTerm{1});
+}
+
+TEST(RootOverload, MakesANewLeaderSuspectNoHealthyNode) {
+  JobStarts scenario(kMaxFeatureLevel, /*node_count=*/200);
+  scenario.set_voter_cpu_costs(20);
+  scenario.offer_jobs(300, 3s);
+  SimulatedNode& leader = scenario.cluster.get_leader(scenario.get_root_id());
+  std::vector<std::string> lines;
+  const LogListener listener([&](std::string_view line) {
+    if (line.find(" is suspect") != std::string_view::npos &&
+        !line.starts_with(fmt::format("node={} ", leader.get_name()))) {
+      lines.emplace_back(line);
+    }
+  });
+
+  leader.kill_anchor();
+  scenario.offer_jobs(300, 6s);
+
+  EXPECT_TRUE(scenario.wait_for_jobs());
+  EXPECT_THAT(lines, testing::IsEmpty());
 }
 
 enum class BurstFault : std::uint8_t { kNone, kCrashDaemon, kKillAnchor, kPauseHost };

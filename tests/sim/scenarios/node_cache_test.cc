@@ -193,6 +193,16 @@ TEST_F(NodeCaches, FetchEachChunkAboutOnceOverAFullLink) {
   EXPECT_LE(sum_counter(&NodeCacheCounters::peer_bytes), 2 * kMiB);
 }
 
+TEST_F(NodeCaches, LeaveTheReadsOfASaturatedRootLeaderToTheReplicas) {
+  SimulatedNode& node = *other_nodes[0];
+  node.call_data_plane([](DataPlane& plane) { plane.set_root_load(RootLoad::kSaturated); });
+
+  start_job(node, red, plan);
+
+  EXPECT_TRUE(wait_for_jobs());
+  EXPECT_EQ(get_counters(node).client_bytes, 0);
+}
+
 TEST_F(NodeCaches, GiveEachTenantAnEqualShareOfALink) {
   const Caller blue = create_tenant("blue");
   ReadPlan blue_plan = create_sealed_volume(blue, "other", list_default_extents());

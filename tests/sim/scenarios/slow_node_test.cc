@@ -173,6 +173,62 @@ TEST_P(DelayedLink, CausesAHandoverUnlessItsOnlyClientIsBehindIt) {
   EXPECT_OK(writer.write_bytes(0, "next"));
 }
 
+// The root leader's link gets a queue that drops no packet.
+class DelayedRootLink : public testing::Test, protected RootScenario {
+ protected:
+  DelayedRootLink() : RootScenario({.node_count = 12}) {
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      node.machine_link = &links_.emplace_back();
+    }
+  }
+
+  void fill_uplink(Duration duration, Duration delay) {
+    LinkQueue& uplink = leader.machine_link->uplink;
+    uplink.buffer_time = 1min;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      const Duration free_time =
+          std::clamp<Duration>(delay - uplink.get_delay(cluster.get_time()), 0s, 1500us);
+      uplink.add_packet(cluster.get_time(),
+                        static_cast<std::size_t>(to_seconds(free_time) * uplink.bytes_per_second));
+      cluster.advance_time(1ms);
+    }
+  }
+
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  HandoverCounter handovers;
+
+ private:
+  std::deque<MachineLink> links_;
+};
+
+TEST_F(DelayedRootLink, CausesAHandoverOnlyAfterABurst) {
+  fill_uplink(10s, 300ms);
+  EXPECT_EQ(handovers.get_count(get_root_id()), 0);
+  fill_uplink(5s, 300ms);
+  EXPECT_EQ(handovers.get_count(get_root_id()), 1);
+}
+
+TEST_F(DelayedRootLink, CausesAHandoverAtOnceIfItsQueueIsVeryLong) {
+  fill_uplink(7s, 850ms);
+
+  EXPECT_EQ(handovers.get_count(get_root_id()), 1);
+}
+
+TEST_F(DelayedRootLink, CausesNoHandoverWhileManySilentNodesReturn) {
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.get_status(get_root_id())) {
+      nodes.emplace_back(&node)->pause_host();
+    }
+  }
+  cluster.advance_time(4s);
+  std::ranges::for_each(nodes, &Host::resume_host);
+
+  fill_uplink(7s, 850ms);
+
+  EXPECT_EQ(cluster.get_raft_term(get_root_id()), RaftTerm{1});
+}
+
 class SlowNodeOfThree : public SlowNode {
  protected:
   SlowNodeOfThree() : SlowNode(3) {}

@@ -58,6 +58,7 @@ class FakeReplicaHost : public ReplicaHost {
   SegmentUsage get_segment_usage() const override { return {}; }
   const DataPlaneCounters& get_counters() const override { return counters; }
   NodeDelay get_node_delay() const override { return {}; }
+  void set_root_load(RootLoad /*load*/) override {}
   void store_feature_level(std::uint32_t) override {}
   void set_cluster_feature_level(std::uint32_t) override {}
   std::string load_node_record() const override { return {}; }
