@@ -164,3 +164,8 @@ The leader's figures are from 1,500 real jobs, 24 at a time, on 11 nodes in netw
 - A timeout ended the first `check`. The next start then failed on the slow machine, whose directory was still in use, and a stale result was taken for a new one.
 - The benchmark's TCP server had a backlog of 5, which ended that step early on eight machines. A machine that missed a barrier wrote no result.
 - The runs took 320 core-hours, of which those mistakes cost about 40.
+
+## Faults during a burst
+
+**Questions:** does a starved machine still fail its jobs, now that [its link](../README.md) no longer collapses? And do jobs fail if the root leader's anchor is lost in the middle of the burst, when the root is saturated?
+One machine has neither such links nor 800 sessions that move at once.
