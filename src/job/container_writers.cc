@@ -15,8 +15,7 @@ namespace {
 // The first process releases its memory before it kills the others, and exits after them.
 bool is_namespace_ending(pid_t init_id) {
   const std::optional<ProcessStatus> init = read_process_status(init_id);
-  return !init || !init->is_namespace_init || !init->has_memory ||
-         (init->pending_signals & get_signal_mask(SIGKILL)) != 0;
+  return !init || !init->is_namespace_init || !init->has_memory || init->is_killed;
 }
 
 }  // namespace
@@ -50,6 +49,9 @@ void ContainerWriters::record_writer(const ProcessStatus& process) {
   FileDescriptor pidfd = init_id != 0 ? open_pidfd(process_id) : FileDescriptor();
   if (pidfd.is_valid() && loop_.watch_descriptor(pidfd.get(), [this, process_id] {
         record_exit(process_id, process_id);
+        for (auto& [id, child] : writers_) {  // The loop reports the exits in their order.
+          child.is_orphan |= child.parent_id == process_id;
+        }
       })) {
     writers_[process_id] = {std::move(pidfd), init_id, process.parent_id, process.name};
   }
@@ -77,19 +79,24 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   const std::string name = fmt::format("process={:?} pid={}", writer.name, process_id);
   const bool is_killed = was_process_killed(thread_id, writer.pidfd);
   if (is_killed && is_namespace_ending(writer.init_id)) {
-    kill_cause_ = name +
-                  " had changed it, and got SIGKILL when its container ended; let the container's "
-                  "command wait for that process";
+    certain_cause_ =
+        name +
+        " had changed it, and got SIGKILL when its container ended; let the container's "
+        "command wait for that process";
     return;
   }
   const int exit_code =
       to_shell_exit_code(is_killed ? SIGKILL : read_wait_status(process_id, writer.pidfd));
-  if (exit_code != 0 && exit_code != kSignalExitCodeBase + SIGTERM &&
-      !writers_.contains(writer.parent_id)) {
-    failure_cause_ = fmt::format(
-        "{} had changed it, and ended with exit_code={} in a container after the command's exit",
-        name, exit_code);
-    failure_time_ = read_boot_clock();
+  const int signal_number = exit_code - kSignalExitCodeBase;
+  if (exit_code == 0 || signal_number == SIGTERM || writers_.contains(writer.parent_id)) {
+    return;
+  }
+  failure_cause_ = fmt::format(
+      "{} had changed it, and ended with exit_code={} in a container, where nothing waited for it",
+      name, exit_code);
+  failure_time_ = read_boot_clock();
+  if (writer.is_orphan && signal_number != SIGINT && signal_number != SIGQUIT && !is_killed) {
+    certain_cause_ = failure_cause_;
   }
 }
 
@@ -103,7 +110,7 @@ std::optional<std::string> ContainerWriters::find_interruption(Time time) {
   for (const pid_t process_id : exited_ids) {
     record_exit(process_id, process_id);
   }
-  return kill_cause_ || failure_time_ < time ? kill_cause_ : failure_cause_;
+  return certain_cause_ || failure_time_ < time ? certain_cause_ : failure_cause_;
 }
 
 }  // namespace ramvol

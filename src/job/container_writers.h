@@ -28,8 +28,8 @@ class ContainerWriters {
   // `thread_id` has closed a writable file. It may have exited.
   void record_close(pid_t thread_id);
 
-  // Returns why the directory may be incomplete: the end of a namespace has killed a writer, or a
-  // writer whose parent had exited has failed since `time`.
+  // Returns why the directory may be incomplete: the end of a namespace has killed a writer, an
+  // orphan has failed, or a writer that may be one has failed since `time`.
   std::optional<std::string> find_interruption(Time time);
 
  private:
@@ -38,6 +38,7 @@ class ContainerWriters {
     pid_t init_id = 0;  // The first process of its namespace.
     pid_t parent_id = 0;
     std::string name;
+    bool is_orphan = false;  // Its parent was a writer too, and has exited before it.
   };
 
   [[nodiscard]] pid_t find_init_id(const ProcessStatus& process) const;
@@ -45,8 +46,8 @@ class ContainerWriters {
 
   EventLoop& loop_;
   absl::flat_hash_map<pid_t, Writer> writers_;  // Those that have not exited.
-  std::optional<std::string> kill_cause_;
-  std::string failure_cause_;  // Of the latest failure.
+  std::optional<std::string> certain_cause_;    // It counts whenever it occurred.
+  std::string failure_cause_;                   // Of the latest failure.
   Time failure_time_ = Time::min();
 };
 

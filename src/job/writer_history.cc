@@ -45,8 +45,7 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
 bool WriterHistory::record_ancestry(pid_t thread_id, Time now) {
   std::optional<ProcessStatus> status =
       is_proc_of_own_namespace() ? read_process_status(thread_id) : std::nullopt;
-  record_process(status.value_or(ProcessStatus{.process_id = thread_id}), /*is_ancestor=*/false,
-                 now);
+  record_process(status.value_or(ProcessStatus{.process_id = thread_id}), now);
   pid_t last_id = thread_id;
   while (status && status->parent_id != getpid() && !recent_ids_.contains(status->parent_id)) {
     const pid_t child_session_id = status->session_id;
@@ -57,13 +56,12 @@ bool WriterHistory::record_ancestry(pid_t thread_id, Time now) {
       break;
     }
     recent_ids_.insert(status->process_id);
-    record_process(*status, /*is_ancestor=*/true, now);
+    record_process(*status, now);
   }
   return status || may_thread_exist(last_id);
 }
 
-// The runtime of a container may kill its first process as a rule, if that only reaps the others.
-void WriterHistory::record_process(const ProcessStatus& process, bool is_ancestor, Time now) {
+void WriterHistory::record_process(const ProcessStatus& process, Time now) {
   const pid_t process_id = process.process_id;
   process_times_[process_id] = now;
   if (!tracks_steps_) {
@@ -77,28 +75,31 @@ void WriterHistory::record_process(const ProcessStatus& process, bool is_ancesto
     erase_exited_step_processes();
     prune_count_ = step_processes_.size() + 16;
   }
-  const auto entry = step_processes_.find(process_id);
-  if (entry != step_processes_.end() && !has_process_exited(entry->second.pidfd)) {
-    entry->second.may_be_killed &= is_ancestor || !process.is_namespace_init;
-  } else if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
-    check_for_kill(process_id, process_id);  // Of the entry that this replaces.
-    step_processes_[process_id] = {std::move(pidfd), is_ancestor && process.is_namespace_init};
+  if (const auto entry = step_processes_.find(process_id); entry != step_processes_.end()) {
+    if (!has_process_exited(entry->second.pidfd)) {
+      return;
+    }
+    erase_exited_step_processes();
+  }
+  if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
+    step_processes_[process_id] = {std::move(pidfd), process.is_namespace_init};
   }
 }
 
 // A step stops its own processes with SIGTERM, and reports the failure of those that it runs.
 void WriterHistory::check_for_kill(pid_t process_id, pid_t thread_id) {
   const auto process = step_processes_.find(process_id);
-  if (process != step_processes_.end() && !process->second.may_be_killed &&
+  if (process != step_processes_.end() && !process->second.is_acknowledged &&
       was_process_killed(thread_id, process->second.pidfd)) {
     killed_writer_id_ = process_id;
   }
 }
 
+// The runtime of a container may kill its first process as a rule. So that counts only at a close.
 void WriterHistory::erase_exited_step_processes() {
   absl::erase_if(step_processes_, [this](const auto& entry) {
     const bool has_exited = has_process_exited(entry.second.pidfd);
-    if (has_exited) {
+    if (has_exited && !entry.second.is_namespace_init) {
       check_for_kill(entry.first, entry.first);
     }
     return has_exited;
@@ -121,7 +122,7 @@ pid_t WriterHistory::find_killed_writer_id() {
 
 void WriterHistory::acknowledge_step_writers() {
   for (const pid_t id : list_step_writers()) {
-    step_processes_.at(id).may_be_killed = true;
+    step_processes_.at(id).is_acknowledged = true;
   }
   killed_writer_id_ = 0;
 }

@@ -51,12 +51,13 @@ class WriterHistory {
 
   struct StepProcess {
     FileDescriptor pidfd;
-    bool may_be_killed = false;
+    bool is_namespace_init = false;
+    bool is_acknowledged = false;
   };
 
   // Returns false if the thread or one of its ancestors was reaped before it could be read.
   bool record_ancestry(pid_t thread_id, Time now);
-  void record_process(const ProcessStatus& process, bool is_ancestor, Time now);
+  void record_process(const ProcessStatus& process, Time now);
   void check_for_kill(pid_t process_id, pid_t thread_id);
   void erase_exited_step_processes();
 

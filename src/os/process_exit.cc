@@ -43,8 +43,7 @@ bool has_process_exited(const FileDescriptor& pidfd) {
 
 bool was_process_killed(pid_t thread_id, const FileDescriptor& pidfd) {
   const std::optional<ProcessStatus> status = read_process_status(thread_id);
-  return (status && (status->pending_signals & get_signal_mask(SIGKILL)) != 0) ||
-         find_reaped_status(pidfd) == SIGKILL;
+  return (status && status->is_killed) || find_reaped_status(pidfd) == SIGKILL;
 }
 
 // The zombie is read first, because it can be reaped meanwhile.

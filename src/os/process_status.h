@@ -18,7 +18,9 @@ struct ProcessStatus {
   bool has_memory = false;             // False once the thread has begun to exit.
   bool is_in_inner_namespace = false;  // Its PID namespace is below that of /proc.
   bool is_namespace_init = false;      // Its id is 1 in its own PID namespace.
-  pid_t parent_id = 0;                 // In the PID namespace of /proc.
+  // SIGKILL was sent to the process. Any exit of a process leaves it pending in its other threads.
+  bool is_killed = false;
+  pid_t parent_id = 0;  // In the PID namespace of /proc.
   // These two are in the PID namespace of the caller, or 0 if they are outside it.
   pid_t process_id = 0;
   pid_t session_id = 0;

@@ -68,6 +68,16 @@ def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, e
             job.assert_incomplete("ended with exit_code=3 in a container")
 
 
+@requires_exit_info
+def test_orphan_that_fails_before_its_container_ends_prevents_the_seal(cluster):
+    orphan = """(echo first > $0/a; touch ready; until test -e adopted; do sleep 0.1; done
+        touch ended; exit 3)"""
+    script = f"({orphan} & {UNTIL_NOTICED}); touch adopted\n"
+    script += "until test -e ended; do sleep 0.1; done; sleep 1"
+    for job in start_jobs(cluster, format_container(script), kinds=STRICT_KINDS):
+        job.assert_incomplete("ended with exit_code=3 in a container")
+
+
 @pytest.mark.parametrize("script", [
     f"{OPEN_WRITER} & {UNTIL_READY}; kill -KILL $!; wait; sleep 2",
     f"{OPEN_WRITER} & {UNTIL_NOTICED}; kill $!",
@@ -90,6 +100,15 @@ def test_publish_is_refused_once_after_the_end_of_a_container(cluster, size, scr
         subprocess.run(["sh", "-c", script, directory], cwd=tmp_path, check=True)
         result = cluster.run("unmount", directory, "--publish", check=False)
         assert result.returncode == 1 and b"SIGKILL has ended" in result.stderr
+        cluster.run("unmount", directory, "--publish")
+
+
+@with_and_without_staging
+def test_step_may_end_with_the_kill_of_a_runtime_that_has_made_a_mount_point(cluster, size):
+    with mount_private_directory(cluster, "--output", "artifact", size=size) as directory:
+        subprocess.run(["bwrap", "--unshare-pid", "--die-with-parent", "--dev-bind", "/", "/",
+                        "--ro-bind", "/usr", directory / "usr", "sh", "-c", "sleep 600 & sleep 1"],
+                       check=True)
         cluster.run("unmount", directory, "--publish")
 
 
