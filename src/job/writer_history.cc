@@ -75,11 +75,9 @@ void WriterHistory::record_process(const ProcessStatus& process, Time now) {
     erase_exited_step_processes();
     prune_count_ = step_processes_.size() + 16;
   }
-  if (const auto entry = step_processes_.find(process_id); entry != step_processes_.end()) {
-    if (!has_process_exited(entry->second.pidfd)) {
-      return;
-    }
-    erase_exited_step_processes();
+  const auto entry = step_processes_.find(process_id);
+  if (entry != step_processes_.end() && !has_process_exited(entry->second.pidfd)) {
+    return;
   }
   if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
     step_processes_[process_id] = {std::move(pidfd), process.is_namespace_init};

@@ -69,6 +69,15 @@ def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, e
 
 
 @requires_exit_info
+@mark_known_issue("an orphan in a container looks like a child of its first process",
+                  failure="assert (0, True) ==")
+def test_early_orphan_that_fails_before_its_container_ends_prevents_the_seal(cluster):
+    orphan = "(until test -e adopted; do sleep 0.1; done; echo first > $0/a; touch ready; exit 3)"
+    script = f"({orphan} &); touch adopted; {UNTIL_NOTICED}"
+    Job(cluster, "seal", format_container(script)).assert_incomplete("in a container")
+
+
+@requires_exit_info
 def test_orphan_that_fails_before_its_container_ends_prevents_the_seal(cluster):
     orphan = """(echo first > $0/a; touch ready; until test -e adopted; do sleep 0.1; done
         touch ended; exit 3)"""
