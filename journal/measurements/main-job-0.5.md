@@ -167,5 +167,20 @@ The leader's figures are from 1,500 real jobs, 24 at a time, on 11 nodes in netw
 
 ## Faults during a burst
 
-**Questions:** does a starved machine still fail its jobs, now that [its link](../README.md) no longer collapses? And do jobs fail if the root leader's anchor is lost in the middle of the burst, when the root is saturated?
+**Questions:** does a starved machine still fail its jobs, now that [its link](../bugs/packet-bound-link-collapsed.md) no longer collapses? And do jobs fail if the root leader's anchor is lost in the middle of the burst, when the root is saturated?
 One machine has neither such links nor 800 sessions that move at once.
+
+Three steps ran one after the other on one fleet, once each, at `148d4804`. That source waits for all three replicas of a creation again. Plain TCP took 6.3 s, and these hosts withheld only 6 to 9% of the CPU time, so the machines were faster than in the earlier runs.
+
+| Step | Half of the machines, s | 90% | Last | One job, p50, s | p99 | Root leader, ms per job | All CPU time, ms per job | Jobs without their cache |
+|---|---|---|---|---|---|---|---|---|
+| No fault | 31.0 | 33.6 | 38.7 | 3.6 | 7.5 | 0.90 | 263 | 0 |
+| The root leader's anchor is killed after 14 s. A real-time loop takes about 55% of one machine's CPUs | 29.5 | 32.0 | 45.4 | 3.1 | 8.2 | 0.96 | 256 | 1 |
+| 76 jobs at a time, instead of 38. That loop still runs | 34.0 | 38.5 | 51.3 | 7.1 | 21.5 | 1.32 | 315 | 3 |
+
+Without a fault the cores computed for 59% of the time up to the 90% mark, served interrupts for 4%, were withheld for 6%, and waited for 30%, mostly for the root. The last machine had the root leader. All 89,996 artifacts were right.
+
+- **The failover** took 1.1 s, failed no job, and made only the killed node suspect.
+- **The starved machine** took 1.5 times as long as the median one. A loop in the guest is not the same as a host that withholds time, and no host withheld half of it in this run.
+- **Twice the waiting jobs** kept 87% of the throughput, by the 90% mark. The root was handed over once, and had no leader for 1.7 s.
+- Two of the four jobs without a cache ran on the root leader's machine, and got no read of their version's metadata within their 10 s. The other two ran on the starved machine, where their clone's attachment lapsed before the mount. The benchmark's command fails without its cache.
