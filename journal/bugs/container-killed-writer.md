@@ -14,9 +14,9 @@
 | Order the exits by their pidfds | Impossible: the pidfd of the first process always becomes readable last |
 | Check whether the first process still has its memory when the writer's exit is seen | Chosen. It releases that before it kills the others |
 
-**Cost.** One descriptor for each running writer in a container. A `kill -9` in a container's last milliseconds can fail a complete job, unless the writer had a file open on a FUSE mount and the command waited for it.
+**Cost.** One descriptor for each running writer in a container. A `kill -9` in a container's last milliseconds can fail a complete staged job, in 35 of 60 of a tester's runs. That needs the container's first process as the writer's parent. Under bwrap or another init, the order of the exits of the writer and its parent decides.
 
-**Still open.** A process that has changed nothing is not watched. A staged output learns of a writer only from an event, which can arrive after the writer is reaped. Before Linux 6.15 a reaped process has no exit status. Caches are exempt, because the daemons of build tools usually end like this.
+**Still open.** A process that has changed nothing is not watched. A staged output learns of a writer only from an event, which can arrive after the writer is reaped. Before Linux 6.15 a reaped process has no exit status. Neither is a writer watched if `run` has no descriptor left, or no `/proc` of its own PID namespace. Caches are exempt, because the daemons of build tools usually end like this.
 
 **The first version** also removed `--die-with-parent` from the recipe, so that bwrap waits for the compressor. A second tester showed that bwrap's first process then hid that writer's failure in 17 of 18 runs, and that an idle daemon failed the job after 30 s. The option is back, and such a failure now counts.
 That tester also found two writers that were not watched, in 10 of 10 runs each: one that `nsenter` had started, and in a job with several steps a container's first process. Both are now.

@@ -76,6 +76,11 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   const auto node = writers_.extract(process_id);
   const Writer& writer = node.mapped();
   loop_.unwatch_descriptor(writer.pidfd.get());
+  // The parent has outlived it, and can handle its failure. If the end of the namespace has killed
+  // both, the parent's exit shows that.
+  if (writers_.contains(writer.parent_id) && has_process_exited(writer.pidfd)) {
+    return;
+  }
   const std::string name = fmt::format("process={:?} pid={}", writer.name, process_id);
   const bool is_killed = was_process_killed(thread_id, writer.pidfd);
   if (is_killed && is_namespace_ending(writer.init_id)) {

@@ -133,6 +133,7 @@ def test_signal_releases_the_attachment(cluster, signal_number):
 
 
 def test_read_has_bounded_memory_and_reports_output_errors(cluster):
+    cluster.environment["ASAN_OPTIONS"] = "quarantine_size_mb=16"
     cluster.create_volume("v", kind="block", size=512 * MIB)
     with start_with_pipes(cluster, "read", "v") as reader:
         for _ in range(256):

@@ -98,6 +98,13 @@ def test_container_may_end_other_processes(cluster, script):
         job.assert_complete(b"first\n")
 
 
+def test_command_under_an_init_may_end_with_the_kill_of_its_writer(cluster):
+    script = shlex.quote(f"{OPEN_WRITER} & {UNTIL_NOTICED}; kill -KILL $!; wait")
+    container = f'bwrap --unshare-pid --die-with-parent --dev-bind / / sh -c {script} "$0"'
+    for job in start_jobs(cluster, container, kinds=STRICT_KINDS):
+        job.assert_complete(b"first\n")
+
+
 @requires_exit_info
 @with_and_without_staging
 @pytest.mark.parametrize("script", [
