@@ -10,6 +10,7 @@ import time
 import psutil
 import pytest
 
+from harness.front_ends import list_runtime_libraries
 from harness.processes import pause_processes
 from harness.programs import RAMVOL, assert_error, run_command
 from harness.waiting import FAILOVER_SECONDS, wait_until
@@ -133,12 +134,12 @@ def test_signal_releases_the_attachment(cluster, signal_number):
 
 
 def test_read_has_bounded_memory_and_reports_output_errors(cluster):
-    cluster.environment["ASAN_OPTIONS"] = "quarantine_size_mb=16"
+    is_sanitized = any("san.so" in path for path in list_runtime_libraries(RAMVOL))
     cluster.create_volume("v", kind="block", size=512 * MIB)
     with start_with_pipes(cluster, "read", "v") as reader:
         for _ in range(256):
             assert reader.stdout.read(MIB) == bytes(MIB)
-        assert reader.memory_info().rss < 128 * MIB
+        assert reader.memory_info().rss < (224 if is_sanitized else 128) * MIB
         reader.stdout.close()
         assert reader.wait(60) == -signal.SIGPIPE
         assert reader.stderr.read() == b""

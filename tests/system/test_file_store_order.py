@@ -297,6 +297,8 @@ def test_append_survives_a_write_back_before_the_mount_reads_it(
     def append_data(source):
         if retries_eintr:
             os.writev(log.fileno(), [source, suffix])
+        elif not suffix:
+            assert LIBC.write(log.fileno(), (ctypes.c_char * 4).from_buffer(source), 4) == 4
         else:
             buffers = (ctypes.c_char * 4).from_buffer(source), ctypes.create_string_buffer(suffix)
             vector = (ctypes.c_size_t * 4)(
