@@ -116,6 +116,10 @@ void LeaderFinder::expedite_search() {
   }
 }
 
+void LeaderFinder::exclude_pause(Duration pause_time) {
+  start_time_ = std::min(start_time_ + pause_time, runtime_.get_time());
+}
+
 bool LeaderFinder::uses_gateways() const {
   return !options_.is_node && view_.feature_level() >= kMinFeatureLevel;
 }

@@ -51,6 +51,9 @@ class LeaderFinder {
   // Gives the searches of a node the backoff of a client, for kExpeditedSearchDuration.
   void expedite_search();
 
+  // Keeps a pause of this process, which has just ended, out of the duration of the search.
+  void exclude_pause(Duration pause_time);
+
   [[nodiscard]] bool is_searching() const { return is_searching_; }
   [[nodiscard]] Duration get_search_duration() const { return runtime_.get_time() - start_time_; }
   [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }

@@ -10,6 +10,8 @@
 namespace ramvol {
 namespace {
 
+constexpr Duration kMinPauseTime = 250ms;
+
 bool is_mutation(const control::Request& request) {
   return request.has_create_volume() || request.has_delete_volume_id() ||
          request.has_drain_node() || request.has_remove_node_name() ||
@@ -49,19 +51,21 @@ LeaderChannel::LeaderChannel(Runtime& runtime, Duration timeout)
 void LeaderChannel::send_request(control::Request request, Time start_time,
                                  Callback<control::Response> callback,
                                  std::function<bool()> is_cancelled) {
+  exclude_pause();
   const std::uint64_t operation_id = ++operation_count_;
   Operation& operation = operations_[operation_id];
   request.set_accepts_gateway(true);
   operation = {.request = std::move(request),
                .start_time = start_time,
-               .timeout_start_time = start_time,
+               .timeout_start_time = std::max(start_time, pause_end_time_),
                .callback = std::move(callback),
                .is_cancelled = std::move(is_cancelled)};
   operation.deadline_timer = timers_.schedule(
       get_time_left(operation), [this, operation_id] { check_deadline(operation_id); });
   if (!timers_.is_pending(progress_timer_)) {
-    progress_timer_ =
-        timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
+    schedule_progress_check();
+  } else if (operations_.size() == 1) {  // The event loop need not run between requests.
+    progress_time_ = std::max(progress_time_, runtime_.get_time());
   }
   if (is_leader_confirmed() || (leader_path_ && !is_mutation(operation.request))) {
     send_attempt(operation_id, operation);
@@ -92,7 +96,36 @@ Time LeaderChannel::get_leader_contact_time() const {
   return std::max(leader_answer_time_, channel_.get_queue_notice_time());
 }
 
+Time LeaderChannel::get_running_time() {
+  exclude_pause();
+  return runtime_.get_time() - total_pause_time_;
+}
+
+// A pause shows as a late progress timer. No node could get an attempt or be heard meanwhile.
+void LeaderChannel::exclude_pause() {
+  const Time now = runtime_.get_time();
+  if (operations_.empty() || now - progress_time_ < kMinPauseTime) {
+    return;
+  }
+  const Duration pause_time = now - std::exchange(progress_time_, now);
+  total_pause_time_ += pause_time;
+  pause_end_time_ = now;
+  finder_.exclude_pause(pause_time);
+  for (auto& [operation_id, operation] : operations_) {
+    const Duration time_left = get_time_left(operation);
+    operation.timeout_start_time =
+        std::max(operation.timeout_start_time,
+                 now + std::min(time_left + pause_time - timeout_, Duration::zero()));
+  }
+}
+
+void LeaderChannel::schedule_progress_check() {
+  progress_time_ = runtime_.get_time() + ControlTuning::kProgressInterval;
+  progress_timer_ = timers_.schedule_at(progress_time_, [this] { check_progress(); });
+}
+
 void LeaderChannel::check_deadline(std::uint64_t operation_id) {
+  exclude_pause();
   Operation& operation = operations_.at(operation_id);
   if (const Duration time_left = get_time_left(operation); time_left > 0s) {
     operation.deadline_timer =
@@ -103,6 +136,7 @@ void LeaderChannel::check_deadline(std::uint64_t operation_id) {
 }
 
 void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operation) {
+  exclude_pause();
   operation.receiver = leader_path_;
   if (operation.unresolved_count == 0 && operation.is_cancelled && operation.is_cancelled()) {
     return timers_.reschedule(operation.deadline_timer, 0s, [this, operation_id] {
@@ -220,11 +254,11 @@ void LeaderChannel::handle_leader(const Path& path, const control::Response& res
 }
 
 void LeaderChannel::check_progress() {
+  exclude_pause();
   if (operations_.empty()) {
     return;
   }
-  progress_timer_ =
-      timers_.schedule(ControlTuning::kProgressInterval, [this] { check_progress(); });
+  schedule_progress_check();
   if (finder_.has_failed()) {
     const Error error = finder_.describe_failure();
     // An attempt that may be in transit stays valid until its deadline.
@@ -259,6 +293,7 @@ void LeaderChannel::fail_operation(std::uint64_t operation_id, Error error) {
 
 void LeaderChannel::complete_operation(std::uint64_t operation_id,
                                        Result<control::Response> result) {
+  exclude_pause();
   const Operation operation = std::move(operations_.extract(operation_id).mapped());
   timers_.cancel(operation.deadline_timer);
   if (operations_.empty()) {

@@ -19,14 +19,17 @@ class LeaderChannel {
   // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
   // `start_time`, or after the latest notice of the leader's overload. A deferral gives it twice
-  // that time. It fails with kBusy if the optional is_cancelled() is true before an attempt, and no
-  // earlier one can have had an effect.
+  // that time, and a pause of this process does not count. It fails with kBusy if the optional
+  // is_cancelled() is true before an attempt, and no earlier one can have had an effect.
   void send_request(control::Request request, Time start_time, Callback<control::Response> callback,
                     std::function<bool()> is_cancelled = {});
 
   // Starts the probe that the next request would otherwise have to wait for, if it needs one.
   void confirm_leader();
   [[nodiscard]] Time get_leader_contact_time() const;
+
+  // Returns the time without the pauses of this process during requests.
+  [[nodiscard]] Time get_running_time();
 
   RpcChannel& get_rpc_channel() { return channel_; }
   LeaderFinder& get_finder() { return finder_; }
@@ -50,6 +53,8 @@ class LeaderChannel {
 
   [[nodiscard]] Duration get_time_left(const Operation& operation) const;
   [[nodiscard]] bool is_leader_confirmed() const;
+  void exclude_pause();
+  void schedule_progress_check();
   void check_deadline(std::uint64_t operation_id);
   void send_attempt(std::uint64_t operation_id, Operation& operation);
   void handle_result(std::uint64_t operation_id, std::uint32_t attempt_number, const Path& receiver,
@@ -66,6 +71,9 @@ class LeaderChannel {
   Duration timeout_;
   TimerQueue timers_;
   TimerId progress_timer_;
+  Time progress_time_{};  // From which a delay of that timer counts as a pause.
+  Time pause_end_time_{};
+  Duration total_pause_time_{};
   RpcChannel channel_;
   LeaderFinder finder_;
   std::map<std::uint64_t, Operation> operations_;

@@ -640,6 +640,8 @@ void RootClient::send_request(control::Request request, Time start_time,
 
 void RootClient::prepare_request() { implementation_->channel.confirm_leader(); }
 
+Time RootClient::get_running_time() { return implementation_->channel.get_running_time(); }
+
 Time RootClient::get_contact_time() const {
   LeaderChannel& channel = implementation_->channel;
   return std::max(channel.get_leader_contact_time(), channel.get_finder().get_overload_time());

@@ -2,8 +2,8 @@
 // failovers, and retries idempotently. Sans-IO and not thread-safe.
 //
 // Every call completes within RootClientOptions::operation_timeout, not counting the time for which
-// an overloaded leader queues this client's requests. Besides the errors of the operation, it can
-// fail with:
+// an overloaded leader queues this client's requests, or for which this process is paused. Besides
+// the errors of the operation, it can fail with:
 //   kNoQuorum          no root leader answered, or it had no lease on names, and nothing changed;
 //   kLost              a majority of the root voters was replaced by new anchors;
 //   kUnknownOutcome    the leader failed after it had received a request that changes something;
@@ -253,6 +253,8 @@ class RootClient : public VolumeLocator {
 
   // Confirms the leader now, if a request that changes something would first have to.
   void prepare_request();
+  // For the duration of calls: the time without this process's pauses during them.
+  [[nodiscard]] Time get_running_time();
   // Returns when the leader has last answered, or has said that it is working through a backlog.
   [[nodiscard]] Time get_contact_time() const;
   // Returns a lower bound of the cluster's level, from the answers so far.
