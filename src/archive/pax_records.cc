@@ -28,9 +28,12 @@ std::optional<T> parse_pax_number(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
 }
 
-std::optional<Timestamp> parse_pax_time(std::string_view text) {
+std::optional<Timestamp> parse_decimal_time(std::string_view text) {
   const std::size_t point = text.find('.');
-  std::string fraction(point == std::string_view::npos ? "" : text.substr(point + 1, 9));
+  std::string fraction(point == std::string_view::npos ? "" : text.substr(point + 1));
+  if (fraction.find_first_not_of("0123456789") != std::string::npos) {
+    return std::nullopt;
+  }
   fraction.resize(9, '0');
   const auto seconds = parse_pax_number<std::int64_t>(text.substr(0, point));
   const auto nanoseconds = parse_pax_number<std::uint32_t>(fraction);
@@ -40,6 +43,13 @@ std::optional<Timestamp> parse_pax_time(std::string_view text) {
   return text.starts_with('-') && *nanoseconds > 0
              ? Timestamp{*seconds - 1, kNanosecondsPerSecond - *nanoseconds}
              : Timestamp{*seconds, *nanoseconds};
+}
+
+// Python's tarfile writes a time below 0.1 ms with an exponent.
+std::optional<Timestamp> parse_pax_time(std::string_view text) {
+  const std::optional<double> seconds =
+      text.find('e') != std::string_view::npos ? parse_pax_number<double>(text) : std::nullopt;
+  return parse_decimal_time(seconds ? fmt::format("{:.9f}", *seconds) : text);
 }
 
 std::string format_pax_time(const Timestamp& time) {
@@ -143,7 +153,9 @@ std::string format_inode_records(const Inode& inode) {
     records += format_pax_record(key, format_pax_time(inode.attributes.*field));
   }
   for (const auto& [name, value] : inode.extended_attributes.get_values()) {
-    const std::string escaped_name = absl::StrReplaceAll(name, {{"%", "%25"}, {"=", "%3D"}});
+    // Only GNU tar decodes these, so a '%' stays unless it would be decoded.
+    const std::string escaped_name =
+        absl::StrReplaceAll(name, {{"%25", "%2525"}, {"%3D", "%253D"}, {"=", "%3D"}});
     records += format_pax_record(std::string(kGnuAttributePrefix) + escaped_name, value);
   }
   return records;

@@ -1,11 +1,13 @@
 """Exports as GNU tar, bsdtar, BusyBox and Python read them, and imports of files with ACLs."""
 
 import fcntl
+import io
 import os
 import socket
 import struct
 import subprocess
 import sys
+import tarfile
 import termios
 
 import pytest
@@ -158,3 +160,36 @@ def test_import_refuses_a_standard_input_that_it_cannot_read(cluster):
         result = subprocess.run(["sh", "-c", script, str(cluster.program)],
                                 env=cluster.environment, capture_output=True, timeout=20)
         assert "not open for reading" in assert_error(result, "invalid_argument")
+
+
+def test_attribute_names_with_a_percent_sign_survive_gnu_tar_and_bsdtar(cluster, tmp_path, source):
+    portable_names, escaped_names = {"user.50%", "user.a%20b"}, {"user.%25%3D%=", "user.%3="}
+    (source / "file").touch()
+    for name in portable_names | escaped_names:
+        os.setxattr(source / "file", name, b"value")
+    archive = run_command("tar", "-c", "--xattrs", "-C", source, ".").stdout
+    cluster.run("volume", "import", "tree", "--size", "1MiB", "--seal", input=archive)
+    stream = cluster.run("volume", "export", "tree").stdout
+
+    for program, expected_names in (("tar", portable_names | escaped_names),
+                                    ("bsdtar", portable_names)):
+        (tmp_path / program).mkdir()
+        run_command(program, "-xpf", "-", "--xattrs", input=stream, cwd=tmp_path / program)
+        assert set(os.listxattr(tmp_path / program / "file")) >= expected_names
+
+
+def test_import_reads_the_times_that_python_writes_with_an_exponent(cluster):
+    expected_times = {1e-09: "0.000000001", 1.2345678912e-05: "0.000012346", -2e-06: "-0.000002000"}
+    archive = io.BytesIO()
+    with tarfile.open(fileobj=archive, mode="w") as writer:
+        for time in expected_times:
+            member = tarfile.TarInfo(str(time))
+            member.mtime = time
+            writer.addfile(member)
+    cluster.run("volume", "import", "tree", "--size", "1MiB", "--seal", input=archive.getvalue())
+
+    stream = io.BytesIO(cluster.run("volume", "export", "tree").stdout)
+    with tarfile.open(fileobj=stream) as reader:
+        assert expected_times == {
+            float(os.path.basename(member.name)): member.pax_headers["mtime"]
+            for member in reader if member.isfile()}
