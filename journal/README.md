@@ -243,6 +243,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The root's remaining losses and wrong answers: attempts and proofs](bugs/open-faults-of-the-root.md)
 - [False states in `status`, and missing audit lines](bugs/false-states-in-status.md)
 - [A repeated rotation revoked no token](bugs/repeated-rotation-revoked-nothing.md)
+- [A name gave `not_found` while an output replaced it](bugs/replaced-name-not-found.md)
+- [A pause of a client failed its request to the root](bugs/pause-failed-root-request.md)
+- [An import misread times with an exponent, and an export changed attribute names for bsdtar](bugs/pax-times-and-attribute-names.md)
 - [An import needed its size twice](bugs/import-reserved-size-twice.md)
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)

@@ -112,6 +112,20 @@ void ClientStack::find_route(const std::string& volume_name, Callback<VolumeRout
   timers_->schedule(0s, [callback = std::move(callback), route] { callback(route); });
 }
 
+void ClientStack::find_replacement(const VolumeRoute& route, Error error,
+                                   Callback<VolumeRoute> callback) {
+  if (error.code != ErrorCode::kNotFound) {
+    timers_->schedule(0s, [=] { callback(tl::unexpected(error)); });
+    return;
+  }
+  find_route(route.name, [=, volume_id = route.volume_id](Result<VolumeRoute> latest) {
+    if (latest ? latest->volume_id == volume_id : latest.error().code == ErrorCode::kNotFound) {
+      latest = tl::unexpected(error);
+    }
+    callback(std::move(latest));
+  });
+}
+
 // A token was created for one volume, so its holder has chosen that volume's lifetime.
 Result<void> ClientStack::check_owner(const AttachRequest& request) const {
   return request.is_writer && !token_route_ ? check_volume_owner(request.route) : Result<void>();
@@ -119,7 +133,7 @@ Result<void> ClientStack::check_owner(const AttachRequest& request) const {
 
 void ClientStack::prepare_attach(const std::string& volume_name, const AttachOptions& options,
                                  Callback<AttachRequest> callback) {
-  const Time start_time = loop_->get_time();
+  const Time start_time = root_client_->get_running_time();
   find_route(volume_name, [=, this, callback = std::move(callback)](Result<VolumeRoute> route) {
     if (!route) {
       callback(tl::unexpected(std::move(route.error())));
@@ -127,7 +141,7 @@ void ClientStack::prepare_attach(const std::string& volume_name, const AttachOpt
     }
     AttachRequest request =
         make_attach_request(std::move(*route), options.mode == AttachMode::kWrite,
-                            options.busy_timeout, loop_->get_time() - start_time);
+                            options.busy_timeout, root_client_->get_running_time() - start_time);
     request.leases_reads = options.mode == AttachMode::kLeasedRead;
     const Duration time_left = request.busy_timeout;
     if (const Result<void> check = check_owner(request); check || time_left == 0s) {
@@ -146,11 +160,33 @@ void ClientStack::attach(const std::string& volume_name, const AttachOptions& op
   prepare_attach(volume_name, options,
                  [this, callback = std::move(callback)](Result<AttachRequest> request) {
                    if (request) {
-                     data_client_->attach(std::move(*request), callback);
+                     attach_latest_volume(*request, callback);
                    } else {
                      callback(tl::unexpected(std::move(request.error())));
                    }
                  });
+}
+
+void ClientStack::attach_latest_volume(const AttachRequest& request,
+                                       const Callback<std::shared_ptr<VolumeIo>>& callback) {
+  const Time start_time = loop_->get_time();
+  data_client_->attach(request, [=, this](Result<std::shared_ptr<VolumeIo>> volume) {
+    if (volume) {
+      return callback(std::move(volume));
+    }
+    find_replacement(request.route, volume.error(), [=, this](Result<VolumeRoute> route) {
+      if (!route) {
+        return callback(tl::unexpected(std::move(route.error())));
+      }
+      AttachRequest next = request;
+      next.route = std::move(*route);
+      next.busy_timeout -= std::min(next.busy_timeout, loop_->get_time() - start_time);
+      if (const Result<void> check = check_owner(next); !check) {
+        return callback(tl::unexpected(check.error()));
+      }
+      attach_latest_volume(next, callback);
+    });
+  });
 }
 
 Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
@@ -159,7 +195,7 @@ Result<std::shared_ptr<VolumeIo>> ClientStack::wait_for_attachment(
   return attach_until_cancelled(request.busy_timeout, is_cancelled, [&](Duration busy_timeout) {
     request.busy_timeout = busy_timeout;
     return wait_for_result<std::shared_ptr<VolumeIo>>(
-        [&](const auto& callback) { data_client_->attach(request, callback); });
+        [&](const auto& callback) { attach_latest_volume(request, callback); });
   });
 }
 

@@ -39,11 +39,17 @@ class ClientStack {
   // class runs inside the call that registered it.
   void find_route(const std::string& volume_name, Callback<VolumeRoute> callback);
 
+  // For the `error` of a request to the volume that find_route() has returned. If that volume is
+  // gone and another one has its name, as after `replace`, returns the route of that one. Otherwise
+  // returns `error`, or that of the lookup. Each repetition of a request takes another replacement.
+  void find_replacement(const VolumeRoute& route, Error error, Callback<VolumeRoute> callback);
+
   // Like find_route(). A writer waits for the deletion of another process's temporary volume, and
   // the request has the rest of options.busy_timeout.
   void prepare_attach(const std::string& volume_name, const AttachOptions& options,
                       Callback<AttachRequest> callback);
 
+  // This and wait_for_attachment() follow a replacement of the volume.
   void attach(const std::string& volume_name, const AttachOptions& options,
               Callback<std::shared_ptr<VolumeIo>> callback);
 
@@ -86,6 +92,8 @@ class ClientStack {
   Result<void> load_credential();
   [[nodiscard]] std::optional<Key> reload_secret() const;
   Result<void> create_clients(DataClientOptions options);
+  void attach_latest_volume(const AttachRequest& request,
+                            const Callback<std::shared_ptr<VolumeIo>>& callback);
 
   ClientConfig config_;
   Credential credential_;

@@ -84,13 +84,18 @@ Result<void> run_token_create(CommandContext& context, const TokenOptions& optio
                       "tenant `default`");
   }
   CreateTokenOptions request = options.token;
-  if (*options.volume_option) {
-    const auto route = client->find_route(options.volume_name);
-    RAMVOL_RETURN_IF_ERROR(route);
-    request.volume_id = route->volume_id;
-  }
-  const auto issued = client->call_root<IssuedToken>(&RootClient::create_token, request);
-  RAMVOL_RETURN_IF_ERROR(issued);
+  Result<IssuedToken> issued;
+  const auto issue_token = [&] {
+    issued = client->call_root<IssuedToken>(&RootClient::create_token, request);
+    return issued.map([](const IssuedToken& /*token*/) {});
+  };
+  const auto issue_volume_token = [&](const VolumeRoute& route) {
+    request.volume_id = route.volume_id;
+    return issue_token();
+  };
+  RAMVOL_RETURN_IF_ERROR(*options.volume_option
+                             ? client->call_with_route(options.volume_name, issue_volume_token)
+                             : issue_token());
   const Claims& claims = issued->credential.principal.claims;
   const std::string text =
       encode_token({issued->credential, issued->route, select_seed_addresses(client->get_stack())});

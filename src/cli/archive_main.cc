@@ -195,19 +195,28 @@ Result<ClusterClient> open_client_for_export(const CommandContext& context) {
   return ClusterClient::open(context);
 }
 
+Result<void> export_route(ClusterClient& client, const VolumeRoute& route) {
+  if (route.parameters.kind != VolumeKind::kFiles) {
+    return make_error(ErrorCode::kInvalidArgument, "volume={} is a block volume; use `ramvol read`",
+                      route.name);
+  }
+  const auto volume = client.call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach,
+                                                                  AttachRequest{.route = route});
+  RAMVOL_RETURN_IF_ERROR(volume);
+  Result<void> result = export_to_standard_output(client.get_stack().get_loop(), *volume);
+  // The stream has begun, so it cannot continue with another volume.
+  if (!result && client.find_replacement(route, result.error())) {
+    return make_error(ErrorCode::kBusy, "volume={} was replaced during the export; repeat it",
+                      route.name);
+  }
+  return result;
+}
+
 Result<void> run_volume_export(CommandContext& context, const ExportArguments& arguments) {
   auto client = open_client_for_export(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const Result<VolumeRoute> route = client->find_route(arguments.name);
-  RAMVOL_RETURN_IF_ERROR(route);
-  if (route->parameters.kind != VolumeKind::kFiles) {
-    return make_error(ErrorCode::kInvalidArgument, "volume={} is a block volume; use `ramvol read`",
-                      arguments.name);
-  }
-  const auto volume = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach,
-                                                                   AttachRequest{.route = *route});
-  RAMVOL_RETURN_IF_ERROR(volume);
-  return export_to_standard_output(client->get_stack().get_loop(), *volume);
+  return client->call_with_route(
+      arguments.name, [&](const VolumeRoute& route) { return export_route(*client, route); });
 }
 
 // A clone keeps the version while the key moves on, and needs only the rights of a job.

@@ -46,6 +46,40 @@ Result<void> run_clone(CommandContext& context, const CloneOptions& options) {
   return {};
 }
 
+Result<void> update_route(const CommandContext& context, ClusterClient& client,
+                          const VolumeRoute& route, const VolumeUpdate& update) {
+  // Without a reader, a new ttl could end at once, and the old one could end before the update has
+  // reached the replicas. The root ends the ttl of a lost volume itself, and counts it anew.
+  Result<std::shared_ptr<VolumeIo>> reader;
+  if (update.ttl && route.parameters.is_deleted == 0 && !route.is_lost) {
+    AttachRequest request{.route = route};
+    request.route.parameters.ttl = kMinTtl;  // The attach is then a renewal.
+    request.route.layers.clear();            // A lost one would refuse it.
+    reader = client.call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
+  }
+  // The removal of a ttl is stored also while the volume is unavailable, so that it survives.
+  if (!reader && (reader.error().code != ErrorCode::kNoQuorum || update.ttl != 0s)) {
+    return tl::unexpected(reader.error());
+  }
+  RAMVOL_RETURN_IF_ERROR(
+      client.call_root<void>(&RootClient::update_volume, route.volume_id, update));
+  if (!reader) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "the update of volume={} is stored, but its old ttl may have ended; repeat "
+                      "the command once the volume is available: {}",
+                      route.name, reader.error().message);
+  }
+  const std::uint64_t size_bytes = update.size_bytes.value_or(route.parameters.size_bytes);
+  const Duration ttl = update.ttl.value_or(route.parameters.ttl);
+  print_result(context,
+               {{"name", route.name},
+                {"size_bytes", size_bytes},
+                {"ttl_seconds", ttl == 0s ? Json() : Json(to_seconds(ttl))}},
+               fmt::format("Volume {} has size {} and {}", route.name, format_size(size_bytes),
+                           ttl == 0s ? "no ttl" : "ttl " + format_duration(ttl)));
+  return {};
+}
+
 Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   const VolumeUpdate update{
       options.size_option->empty() ? std::nullopt : std::optional(options.size_bytes),
@@ -56,38 +90,9 @@ Result<void> run_update(CommandContext& context, const UpdateOptions& options) {
   RAMVOL_RETURN_IF_ERROR(validate_ttl(options.ttl));
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const auto route = client->call_root<VolumeRoute>(&RootClient::find_volume, options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
-  // Without a reader, a new ttl could end at once, and the old one could end before the update has
-  // reached the replicas. The root ends the ttl of a lost volume itself, and counts it anew.
-  Result<std::shared_ptr<VolumeIo>> reader;
-  if (update.ttl && route->parameters.is_deleted == 0 && !route->is_lost) {
-    AttachRequest request{.route = *route};
-    request.route.parameters.ttl = kMinTtl;  // The attach is then a renewal.
-    request.route.layers.clear();            // A lost one would refuse it.
-    reader = client->call_data<std::shared_ptr<VolumeIo>>(&DataClient::attach, request);
-  }
-  // The removal of a ttl is stored also while the volume is unavailable, so that it survives.
-  if (!reader && (reader.error().code != ErrorCode::kNoQuorum || update.ttl != 0s)) {
-    return tl::unexpected(reader.error());
-  }
-  RAMVOL_RETURN_IF_ERROR(
-      client->call_root<void>(&RootClient::update_volume, route->volume_id, update));
-  if (!reader) {
-    return make_error(ErrorCode::kUnknownOutcome,
-                      "the update of volume={} is stored, but its old ttl may have ended; repeat "
-                      "the command once the volume is available: {}",
-                      route->name, reader.error().message);
-  }
-  const std::uint64_t size_bytes = update.size_bytes.value_or(route->parameters.size_bytes);
-  const Duration ttl = update.ttl.value_or(route->parameters.ttl);
-  print_result(context,
-               {{"name", route->name},
-                {"size_bytes", size_bytes},
-                {"ttl_seconds", ttl == 0s ? Json() : Json(to_seconds(ttl))}},
-               fmt::format("Volume {} has size {} and {}", route->name, format_size(size_bytes),
-                           ttl == 0s ? "no ttl" : "ttl " + format_duration(ttl)));
-  return {};
+  return client->call_with_route(options.volume_name, [&](const VolumeRoute& route) {
+    return update_route(context, *client, route, update);
+  });
 }
 
 Result<void> run_cache_list(CommandContext& context) {

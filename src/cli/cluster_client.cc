@@ -17,6 +17,23 @@ Result<VolumeRoute> ClusterClient::find_route(const std::string& volume_name) {
   return call_method<VolumeRoute>(*stack_, &ClientStack::find_route, volume_name);
 }
 
+Result<VolumeRoute> ClusterClient::find_replacement(const VolumeRoute& route, const Error& error) {
+  return call_method<VolumeRoute>(*stack_, &ClientStack::find_replacement, route, error);
+}
+
+Result<void> ClusterClient::call_with_route(
+    const std::string& volume_name,
+    const std::function<Result<void>(const VolumeRoute&)>& operation) {
+  for (Result<VolumeRoute> route = find_route(volume_name);;) {
+    RAMVOL_RETURN_IF_ERROR(route);
+    const Result<void> result = operation(*route);
+    if (result) {
+      return {};
+    }
+    route = find_replacement(*route, result.error());
+  }
+}
+
 Result<control::ClusterStatus> ClusterClient::get_status() {
   return call_root<control::ClusterStatus>(&RootClient::get_status);
 }

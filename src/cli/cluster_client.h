@@ -29,6 +29,10 @@ class ClusterClient {
 
   // Also works with a token.
   Result<VolumeRoute> find_route(const std::string& volume_name);
+  Result<VolumeRoute> find_replacement(const VolumeRoute& route, const Error& error);
+  // Calls `operation` for the volume that has the name, and again if that was replaced before it.
+  Result<void> call_with_route(const std::string& volume_name,
+                               const std::function<Result<void>(const VolumeRoute&)>& operation);
   Result<control::ClusterStatus> get_status();
   Result<std::vector<control::NodeSummary>> list_nodes();
 

@@ -77,7 +77,9 @@ Result<void> verify_replicas(const CommandContext& context, ClusterClient& clien
   const auto result = client.call_data<VerifyResult>(&DataClient::verify_volume, route);
   RAMVOL_RETURN_IF_ERROR(result);
   const control::VolumeSummary volume =
-      client.call_root<control::VolumeSummary>(&RootClient::get_volume_info, route.name)
+      call_root_for_layer<control::VolumeSummary>(
+          client, &RootClient::get_volume_info, route,
+          [](const control::VolumeSummary& summary) { return VolumeId{summary.volume_id()}; })
           .value_or(control::VolumeSummary());
   Result<void> verdict = check_digests(route.name, *result);
   Json replicas = Json::array();
@@ -128,25 +130,30 @@ Result<void> verify_layers(const CommandContext& context, ClusterClient& client,
   return verdict;
 }
 
-Result<void> run_verify(CommandContext& context, const VerifyOptions& options) {
-  auto client = ClusterClient::open(context);
-  RAMVOL_RETURN_IF_ERROR(client);
-  const auto route = client->find_route(options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
+Result<void> verify_route(const CommandContext& context, ClusterClient& client,
+                          const VolumeRoute& route) {
   Json report;
-  Result<void> verdict = verify_replicas(context, *client, *route, report);
+  Result<void> verdict = verify_replicas(context, client, route, report);
   if (report.is_null()) {
     return verdict;
   }
   report["layers"] = Json::array();
-  if (!route->has_dropped_layers) {
-    verdict = combine_verdicts(verdict, verify_layers(context, *client, *route, report["layers"]));
+  if (!route.has_dropped_layers) {
+    verdict = combine_verdicts(verdict, verify_layers(context, client, route, report["layers"]));
   }
   report["consistent"] = verdict.has_value();
   if (context.is_json) {
     print_json(report);
   }
   return verdict;
+}
+
+Result<void> run_verify(CommandContext& context, const VerifyOptions& options) {
+  auto client = ClusterClient::open(context);
+  RAMVOL_RETURN_IF_ERROR(client);
+  return client->call_with_route(options.volume_name, [&](const VolumeRoute& route) {
+    return verify_route(context, *client, route);
+  });
 }
 
 }  // namespace

@@ -146,12 +146,13 @@ Result<void> run_delete(CommandContext& context, const DeleteOptions& options) {
 Result<void> run_seal(CommandContext& context, const NamedVolumeOptions& options) {
   auto client = ClusterClient::open(context);
   RAMVOL_RETURN_IF_ERROR(client);
-  const auto route = client->find_route(options.volume_name);
-  RAMVOL_RETURN_IF_ERROR(route);
-  const auto busy_timeout = index_volume(client->get_stack(), *route, options.busy_timeout);
-  RAMVOL_RETURN_IF_ERROR(busy_timeout);
-  RAMVOL_RETURN_IF_ERROR(client->call_data<void>(&DataClient::seal_volume, *route, *busy_timeout));
   ClientStack& stack = client->get_stack();
+  const auto seal_route = [&](const VolumeRoute& route) {
+    return index_volume(stack, route, options.busy_timeout).and_then([&](Duration busy_timeout) {
+      return client->call_data<void>(&DataClient::seal_volume, route, busy_timeout);
+    });
+  };
+  RAMVOL_RETURN_IF_ERROR(client->call_with_route(options.volume_name, seal_route));
   std::ignore = stack.wait_for_result<void>(
       [&](const auto& callback) { stack.report_seal(options.volume_name, callback); });
   print_result(context, {{"name", options.volume_name}, {"sealed", true}},

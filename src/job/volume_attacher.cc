@@ -4,7 +4,7 @@
 
 #include "api/cancellable_attach.h"
 #include "api/temporary_volume.h"
-#include "base/feature_level.h"
+#include "root_client/root_client.h"
 
 namespace ramvol {
 
@@ -29,7 +29,7 @@ Callback<T> VolumeAttacher::bind_handler(void (VolumeAttacher::*handler)(Result<
 }
 
 void VolumeAttacher::start_attaching() {
-  start_time_ = stack_.get_loop().get_time();
+  start_time_ = get_running_time();
   start_lookup();
 }
 
@@ -51,15 +51,18 @@ void VolumeAttacher::cancel_attaching(bool awaits_creation) {
   }
 }
 
+Time VolumeAttacher::get_running_time() const {
+  return stack_.get_root_client().get_running_time();
+}
+
 Duration VolumeAttacher::get_busy_time_left() const {
-  return std::max(request_.busy_timeout - (stack_.get_loop().get_time() - start_time_),
-                  Duration::zero());
+  return std::max(request_.busy_timeout - (get_running_time() - start_time_), Duration::zero());
 }
 
 void VolumeAttacher::start_lookup() {
   step_ = Step::kLookup;
   ++lookup_count_;
-  lookup_time_ = stack_.get_loop().get_time();
+  lookup_time_ = get_running_time();
   find_route_(bind_handler(&VolumeAttacher::handle_route));
 }
 
@@ -70,7 +73,7 @@ void VolumeAttacher::handle_route(Result<VolumeRoute> route) {
   attach_request_ = make_attach_request(
       std::move(*route), !request_.is_read_only,
       std::max(request_.busy_timeout - (lookup_time_ - start_time_), Duration::zero()),
-      stack_.get_loop().get_time() - lookup_time_);
+      get_running_time() - lookup_time_);
   attach_request_.leases_reads = request_.is_read_only && request_.options.has_read_lease;
   if (const Result<void> check = stack_.check_owner(attach_request_); !check) {
     return handle_error(check.error(), /*has_route=*/true);
@@ -101,15 +104,20 @@ void VolumeAttacher::handle_attachment(Result<std::shared_ptr<VolumeIo>> attachm
   }
 }
 
-// A volume can be deleted or replaced between its lookup and the attachment, and is then created or
-// looked up again. The root frees its name a moment after its replicas refuse, so that is retried
-// also without --wait.
+// A volume can be deleted between its lookup and the attachment, and is then created again. The
+// root frees its name a moment after its replicas refuse, so that is retried also without --wait.
 void VolumeAttacher::handle_error(Error error, bool has_route) {
   constexpr int kMinLookupCount = 3;
   if (is_cancelled_) {
     return finish_attaching({});
   }
   const bool is_missing = error.code == ErrorCode::kNotFound;
+  if (has_route && is_missing && !request_.creation) {
+    step_ = Step::kLookup;
+    lookup_time_ = get_running_time();
+    return stack_.find_replacement(attach_request_.route, std::move(error),
+                                   bind_handler(&VolumeAttacher::handle_route));
+  }
   // The ttl of a new output can end before an overloaded root's answer arrives. But with
   // `replace`, a second volume could replace a later one than the first.
   const bool can_create = has_route && is_missing && request_.creation &&
@@ -118,7 +126,7 @@ void VolumeAttacher::handle_error(Error error, bool has_route) {
   const bool should_retry =
       get_busy_time_left() > 0s
           ? can_create || may_be_published || (error.code == ErrorCode::kBusy && !request_.output)
-          : (can_create || (has_route && may_be_published)) && lookup_count_ < kMinLookupCount;
+          : can_create && lookup_count_ < kMinLookupCount;
   if (!should_retry) {
     return finish_attaching(tl::unexpected(std::move(error)));
   }

@@ -44,6 +44,7 @@ class VolumeAttacher : public std::enable_shared_from_this<VolumeAttacher> {
   template <typename T>
   Callback<T> bind_handler(void (VolumeAttacher::*handler)(Result<T>));
 
+  [[nodiscard]] Time get_running_time() const;
   [[nodiscard]] Duration get_busy_time_left() const;
   void start_lookup();
   void handle_route(Result<VolumeRoute> route);
