@@ -31,6 +31,7 @@ struct Export {
   AttachOptions attach_options{.mode = AttachMode::kWrite};
   bool has_read_lease = false;
   pid_t first_process_id = getpid();  // nbdkit may fork later.
+  sigset_t signal_mask{};             // Before the first session.
   std::unique_ptr<BlockSession> session;
   std::optional<Error> attach_error;  // If there is no session.
   nbd::ErrorReporter errors{print_error};
@@ -136,13 +137,15 @@ Result<std::unique_ptr<BlockSession>> open_session() {
       .or_else(print_error);
 }
 
+// A session blocks the termination signals. Without one, nbdkit must get them again.
+void restore_signal_mask() { pthread_sigmask(SIG_SETMASK, &nbd_export.signal_mask, nullptr); }
+
 // With --run or in the background, only a failure before the fork sets nbdkit's exit code. A client
 // does not survive the fork, so this attachment is released at once.
 int check_attach() {
-  sigset_t signal_mask;
-  pthread_sigmask(SIG_SETMASK, nullptr, &signal_mask);
+  pthread_sigmask(SIG_SETMASK, nullptr, &nbd_export.signal_mask);
   const bool is_attached = open_session().has_value();
-  pthread_sigmask(SIG_SETMASK, &signal_mask, nullptr);
+  restore_signal_mask();
   return is_attached ? 0 : -1;
 }
 
@@ -151,6 +154,7 @@ int check_attach() {
 int start_export() {
   auto session = open_session();
   if (!session) {
+    restore_signal_mask();
     nbd_export.attach_error = session.error();
     return getpid() == nbd_export.first_process_id ? -1 : 0;
   }

@@ -9,7 +9,7 @@ import nbd
 import psutil
 import pytest
 
-from harness.files import MIB
+from harness.files import MIB, requires_root
 from harness.front_ends import export_volume, export_with_nbdkit, get_nbdkit_command
 from harness.processes import kill_processes
 from harness.programs import RAMVOL_ANCHOR, assert_error, run_command
@@ -36,6 +36,14 @@ def test_failed_attach_is_the_exit_code_of_nbdkit(cluster):
         assert result.returncode != 0 and b"not_found" in result.stderr
     result = run_nbdkit(cluster, "disk", "--unix", "-", "--run", client)
     assert (result.returncode, int(result.stdout)) == (0, 64 * MIB)
+
+
+@requires_root
+def test_nbdkit_ends_with_its_command_after_a_failed_second_attach(cluster):
+    """Only the first attach precedes the change of the user, who cannot read the secret."""
+    client = f"LD_PRELOAD= {sys.executable} -m nbd -u $uri -c 'print(h.get_size())'"
+    result = run_nbdkit(cluster, "disk", "--unix", "-", "--user", "nobody", "--run", client)
+    assert result.returncode != 0 and b"Permission denied" in result.stderr
 
 
 def test_nbdkit_in_the_background_finds_a_relative_configuration(cluster):
