@@ -41,4 +41,10 @@ A second design was not built. The leader would answer those polls without a lea
 It also needs a new answer that readers of 0.4.0 do not understand, and every reader would drop all its pages at each takeover.
 
 The remaining way is an attachment of 7.75 s, which would no longer survive the 8 s of a call's timeout. So the case stays open, and the history test still reports `takeover_behind_reader` as an expected failure. It needs a reader that stops in the last 2 s of the wait.
-Nothing was tried for the NBD request, or for the two takeovers on overloaded CPUs.
+Nothing was tried for the two takeovers on overloaded CPUs.
+
+## Timestamps for queued NBD requests
+
+This was designed, and not built. The export could sample the length of its socket's queue, and so learn when each request arrived. It would deduct the wait from the request's 8 s.
+A read that had waited through a fault of 5 s would then get `EIO` in a failover of 3 s that it survives today, and a write would end the attachment. The export also cannot tell an outage from a slow link, where such a deduction fails requests whose queue moves.
+So the change would replace a late answer after two faults by errors after smaller ones. The library likewise restarts the 8 s of a queued operation when the one before it is answered.

@@ -8,6 +8,9 @@ It did not occur with the export outside the cgroup. The test below also fails o
 **Cause.** The device's dirty pages fill the cgroup, and the export needs memory to save them.
 
 **Failed attempt.** The export got the [mount's reserve](../design/memory-cgroups.md): 20 MiB of populated heap, populated rings and `PR_SET_IO_FLUSHER`. In its one run it was killed again, in an allocation by the kernel,
-which charges a Unix socket's buffers to the sender. No reserve covers those. Limiting the device's dirty pages was not tried: it needs root, and the export does not know which device uses it.
+which charges a Unix socket's buffers to the sender. No reserve covers those.
+
+**Second attempt.** The test set `strict_limit` and a `max_bytes` of 12 MiB on the device before `dd` started. In one run on Linux 6.12 the export then survived, but 160 MiB took about 140 s on a busy host.
+The export cannot do that itself. It could find the device by the peer's pid, but only once the client has started it, which can be after the first writes. The limit also needs root, and would outlast a killed export and slow the device's next user.
 
 **Test.** `tests/system/test_guest_nbd_cgroup.py`, in a guest, expected to fail.
