@@ -246,6 +246,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A name gave `not_found` while an output replaced it](bugs/replaced-name-not-found.md)
 - [A pause of a client failed its request to the root](bugs/pause-failed-root-request.md)
 - [An import misread times with an exponent, and an export changed attribute names for bsdtar](bugs/pax-times-and-attribute-names.md)
+- [A read-only token's `volume delete` exited with 0](bugs/refused-deletion-reported-success.md)
+- [nbdkit ignored SIGTERM after a failed attach](bugs/nbdkit-ignored-sigterm.md)
 - [An import needed its size twice](bugs/import-reserved-size-twice.md)
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)

@@ -12,10 +12,22 @@
 
 **Test.** `Quota.CountsOnlyThePagesOfAParentWhoseReplicaHasNotReportedTheSeal`.
 
-## The files still count beside the size
+## The files still counted beside the size
 
-**Open.** Another independent, model-run tester exported a volume of 60 MiB with 50 MiB of files from a tenant with 100 MiB, and could not import it again. The import evicted two keys, read the whole stream, and then failed.
+Another independent, model-run tester exported a volume of 60 MiB with 50 MiB of files from a tenant with 100 MiB, and could not import it again. The import evicted two keys, read the whole stream, and then failed.
 
-The charge is true: the layer's pages stay in memory while the clone may write its whole size. To avoid both, the root would have to publish an unsealed output, and the importer would have to leave a volume that a writer can continue. Neither was built. The docs now state the room that it needs.
+The charge was true: the layer's pages stay in memory while the clone may write its whole size. So the import must not make a clone. These designs were considered:
 
-**Test.** `test_writable_import_fits_a_quota_that_holds_its_size` is expected to fail.
+| Design | Verdict |
+|---|---|
+| Leave the layer out of the quota | A tenant could use twice its quota |
+| Write into the named volume, under the marker of a salvage's partial copy | The name would exist during the import, and for 25 s after a kill |
+| Make a private volume shared at its publication | Replicas learn that at different log indexes, and would disagree about the second grant |
+| An output that is never private, and is published without a seal | Built |
+
+**Fix.** See [a writable output](../../docs/design/private-volumes.md#a-writable-output). The one new risk is the short ttl of an unpublished output, which a sealed one ignores. The importer's attachment and the existing fence of names cover it.
+The whole size is reserved before the stream is read, so an import that lacks room fails at once and evicts nothing.
+
+**Cost.** It needs feature level 4, so the old way remains for a cluster that is not finalized. An import that is killed between its publication and its release keeps the first writer waiting for up to 10 s.
+
+**Tests.** `test_writable_import_fits_a_quota_that_holds_its_size`, `WritableOutput.*`, and `test_writable_import_works_at_each_step_of_an_upgrade`.

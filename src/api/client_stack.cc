@@ -115,10 +115,13 @@ void ClientStack::find_route(const std::string& volume_name, Callback<VolumeRout
 void ClientStack::find_replacement(const VolumeRoute& route, Error error,
                                    Callback<VolumeRoute> callback) {
   if (error.code != ErrorCode::kNotFound) {
-    timers_->schedule(0s, [=] { callback(tl::unexpected(error)); });
+    timers_->schedule(0s, [error = std::move(error), callback = std::move(callback)] {
+      callback(tl::unexpected(error));
+    });
     return;
   }
-  find_route(route.name, [=, volume_id = route.volume_id](Result<VolumeRoute> latest) {
+  find_route(route.name, [volume_id = route.volume_id, error = std::move(error),
+                          callback = std::move(callback)](Result<VolumeRoute> latest) {
     if (latest ? latest->volume_id == volume_id : latest.error().code == ErrorCode::kNotFound) {
       latest = tl::unexpected(error);
     }

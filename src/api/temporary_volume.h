@@ -17,7 +17,7 @@ inline Result<void> check_volume_owner(const VolumeRoute& route) {
   if (route.parameters.ttl != kTemporaryVolumeTtl || route.is_created) {
     return {};
   }
-  if (route.parameters.is_private()) {
+  if (route.parameters.is_private() || route.parameters.is_unpublished_output()) {
     return make_private_volume_error(route);
   }
   return make_error(ErrorCode::kBusy,

@@ -43,6 +43,8 @@ inline constexpr std::uint32_t kPublicationConditionFeatureLevel = 4;
 inline constexpr std::uint32_t kSaturationFeatureLevel = 4;
 // A replica lowers its own reservation when it has applied the seal.
 inline constexpr std::uint32_t kLocalShrinkFeatureLevel = 4;
+// An import publishes a volume without sealing it.
+inline constexpr std::uint32_t kWritableOutputFeatureLevel = 4;
 inline constexpr std::uint32_t kMaxFeatureLevel = 4;
 
 }  // namespace ramvol

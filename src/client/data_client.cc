@@ -35,6 +35,10 @@ Result<void> check_completeness(const VolumeRoute& route) {
                       "running, or that was killed; in that case it is deleted within 25 s",
                       route.name);
   }
+  // Its group would admit anybody.
+  if (route.parameters.privacy == Privacy::kUnpublishedWritable && !route.is_created) {
+    return make_private_volume_error(route);
+  }
   return {};
 }
 

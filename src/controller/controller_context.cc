@@ -21,7 +21,8 @@ control::Route encode_own_route(const Volume& volume) {
   route.set_volume_id(get_value(volume.volume_id));
   route.set_name(volume.get_name());
   VolumeParameters parameters = volume.parameters;
-  // A published output is sealed, so a client may use it like any other volume.
+  // A published output is sealed or was never private, so a client may use it like any other
+  // volume.
   if (volume.label.output_publication_id() != 0) {
     parameters.privacy = Privacy::kShared;
   }

@@ -14,6 +14,7 @@ void NamedOutput::create_volume(RootClient& root_client, const CreateVolumeOptio
       {.name = request_.name,
        .parameters = {.size_bytes = creation.parameters.size_bytes, .ttl = kTemporaryVolumeTtl},
        .replaces_existing = request_.replaces_existing,
+       .stays_writable = request_.stays_writable,
        .near_node = creation.near_node,
        .near_addresses = creation.near_addresses,
        .job_caches = creation.job_caches,

@@ -14,6 +14,7 @@ struct OutputRequest {
   std::string name;
   Duration ttl{};  // From the publication. Zero: the volume is kept until it is deleted.
   bool replaces_existing = false;
+  bool stays_writable = false;  // See CreateOutputOptions.
 };
 
 struct OutputResult {
@@ -30,8 +31,8 @@ class NamedOutput {
   void create_volume(RootClient& root_client, const CreateVolumeOptions& creation,
                      Callback<VolumeRoute> callback) const;
 
-  // Gives the sealed volume its name. After a failure the root deletes the volume, unless the error
-  // is kUnknownOutcome and the volume has been published. This object must outlive the call.
+  // Gives the complete volume its name. After a failure the root deletes the volume, unless the
+  // error is kUnknownOutcome and the volume has been published. This object must outlive the call.
   void publish_volume(RootClient& root_client, VolumeId volume_id, Callback<void> callback);
 
   // Replaces the generated name of the volume, which its user never sees, by that of the output.

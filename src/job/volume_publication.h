@@ -1,4 +1,4 @@
-// Creates a private volume, lets the caller write it without a mount, and then seals and publishes
+// Creates a volume without a name, lets the caller write it without a mount, and then publishes
 // it. A failure or a kill at any step publishes nothing, unless the error is kUnknownOutcome.
 #pragma once
 
@@ -20,8 +20,8 @@ Result<void> publish_sealed_volume(ClientStack& stack, const OutputRequest& requ
                                    const VolumeOptions& options,
                                    const ContentWriter& write_contents);
 
-// A private volume has only one writer, so this creates `name` as a clone of the sealed volume,
-// which remains as its layer. It has the ttl of `options`.
+// Publishes a volume without a seal, and with the ttl of `options`. A root below
+// kWritableOutputFeatureLevel cannot, so there `name` becomes a clone of a sealed volume.
 Result<void> publish_writable_volume(ClientStack& stack, const std::string& name,
                                      const VolumeOptions& options,
                                      const ContentWriter& write_contents);

@@ -402,6 +402,7 @@ void RootClient::request_output(const CreateOutputOptions& options,
            .forbids_evictions = options.forbids_evictions});
   create.mutable_label()->set_output_name(options.name);
   create.set_replaces_output(options.replaces_existing);
+  create.set_keeps_output_writable(options.stays_writable);
   const Result<void> validation =
       validate_output_request(create).and_then([&] { return validate_create_request(create); });
   implementation_->call_leader(validation, std::move(request), convert_route, std::move(callback));
@@ -518,10 +519,11 @@ void RootClient::list_tenants(Callback<std::vector<control::TenantSummary>> call
 
 void RootClient::delete_volume(const std::string& name, Callback<void> callback) {
   // A retried deletion by name could delete a later volume with that name.
-  find_volume(name, [this, start_time = implementation_->runtime.get_time(),
+  find_volume(name, [this, name, start_time = implementation_->runtime.get_time(),
                      callback = std::move(callback)](const Result<VolumeRoute>& route) mutable {
     control::Request request;
     request.set_delete_volume_id(route ? get_value(route->volume_id) : 0);
+    request.set_deleted_name(name);
     implementation_->call_leader(route.map([](const VolumeRoute& /*route*/) {}), std::move(request),
                                  discard_response, std::move(callback), start_time);
   });

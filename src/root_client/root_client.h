@@ -83,6 +83,7 @@ struct CreateOutputOptions {
   // The ttl deletes the volume unless it is sealed, and is replaced by that of the publication.
   VolumeParameters parameters;
   bool replaces_existing = false;  // Otherwise an existing name is kAlreadyExists.
+  bool stays_writable = false;     // The root has granted that unless the route is private.
   std::string near_node;
   std::vector<Address> near_addresses;
   JobCacheKeys job_caches;

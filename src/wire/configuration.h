@@ -81,6 +81,10 @@ enum class Privacy : std::uint8_t {
   // changes this value to kPrivate.
   kUnpublishedOutput = 1,
   kPrivate = 2,
+  // An output that stays writable, and so is never private. Its publication changes the first value
+  // to the second. Both need kWritableOutputFeatureLevel.
+  kUnpublishedWritable = 3,
+  kPublishedWritable = 4,
 };
 
 struct VolumeParameters {
@@ -98,9 +102,11 @@ struct VolumeParameters {
   // Once every replica has applied the seal: the pages that stay reserved, at least 1. Else 0.
   std::uint32_t sealed_page_count = 0;
 
-  [[nodiscard]] bool is_private() const { return privacy != Privacy::kShared; }
+  [[nodiscard]] bool is_private() const {
+    return privacy == Privacy::kUnpublishedOutput || privacy == Privacy::kPrivate;
+  }
   [[nodiscard]] bool is_unpublished_output() const {
-    return privacy == Privacy::kUnpublishedOutput;
+    return privacy == Privacy::kUnpublishedOutput || privacy == Privacy::kUnpublishedWritable;
   }
   [[nodiscard]] bool may_have_key() const { return (is_deleted & kDeletedWithoutKey) == 0; }
   bool operator==(const VolumeParameters&) const = default;

@@ -82,11 +82,43 @@ def test_archive_of_gnu_tar_with_a_zeroed_last_header_imports_nothing(cluster, t
     assert_error(cluster.run(*arguments, input=damaged_archive, check=False), "invalid_argument")
 
 
-@mark_known_issue("a writable import needs room for its files beside its size", failure="no_space")
 def test_writable_import_fits_a_quota_that_holds_its_size(cluster, tmp_path):
     cluster.run("tenant", "create", "red", "--quota", "10MiB")
-    archive = create_random_archive(tmp_path / "source", 5, MIB)
-    cluster.use_tenant("red").run("volume", "import", "v", "--size", "8MiB", input=archive)
+    tenant = cluster.use_tenant("red")
+    archive = create_random_archive(tmp_path / "source", 7, MIB)
+    empty_archive = create_random_archive(tmp_path / "empty", 0, 0)
+    tenant.run("cache", "import", "key", "--size", "1MiB", input=empty_archive)
+
+    tenant.run("volume", "import", "v", "--size", "8MiB", input=archive)
+
+    assert [cache["key"] for cache in tenant.run_json("cache", "list")] == ["key"]
+    assert tenant.get_volume_info("v")["ttl_seconds"] is None
+    with mount_volume(tenant, "v") as mount:
+        for directory in (mount.path, tmp_path / "source"):
+            (directory / "0").write_bytes(b"changed")
+    extract_archive(tenant.run("volume", "export", "v").stdout, tmp_path / "copy")
+    run_command("diff", "-r", tmp_path / "source", tmp_path / "copy")
+
+
+def test_writable_import_is_unusable_until_its_end_and_yields_to_an_earlier_volume(
+    cluster, tmp_path
+):
+    archive = create_random_archive(tmp_path / "source", 2, MIB)
+    process, log_path = cluster.spawn(
+        "volume", "import", "v", "--size", "8MiB", stdin=subprocess.PIPE)
+    process.stdin.write(archive[:MIB])
+    process.stdin.flush()
+
+    [volume] = cluster.run_json("volume", "list")
+    for command in ("export", "seal"):
+        assert_error(cluster.run("volume", command, volume["name"], check=False), "busy")
+        assert_error(cluster.run("volume", command, "v", check=False), "not_found")
+    cluster.create_volume("v", kind="block")
+    process.communicate(archive[MIB:], 60)
+
+    assert "already_exists" in log_path.read_text()
+    assert [(volume["name"], volume["kind"]) for volume in cluster.run_json("volume", "list")] == [
+        ("v", "block")]
 
 
 def test_bad_archive_imports_nothing(cluster, tmp_path):

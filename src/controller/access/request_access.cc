@@ -210,6 +210,11 @@ Result<void> authorize_request(ClusterState& state, const Claims& claims,
     case control::Request::kPublishOutput:
       return authorizer.authorize_publication(request.publish_output());
     case control::Request::kDeleteVolumeId:
+      // Another client's deletion must not turn a refusal into a success.
+      if (const std::string& name = request.deleted_name();
+          !name.empty() && !is_generated_name(name)) {
+        RAMVOL_RETURN_IF_ERROR(authorizer.authorize_name(Action::kWrite, name));
+      }
       return authorizer.authorize_id_unless_deleted(Action::kWrite,
                                                     VolumeId{request.delete_volume_id()});
     case control::Request::kUpdateVolume:

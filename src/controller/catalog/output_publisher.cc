@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "base/feature_level.h"
 #include "base/units.h"
 #include "control/encoding.h"
 #include "control/limits.h"
@@ -91,7 +92,7 @@ Result<void> check_publication(ControllerContext& context, const Volume* output,
     return make_error(ErrorCode::kLost, "volume={} has lost a majority of its anchors for good",
                       output->get_name());
   }
-  if (!output->is_sealed) {
+  if (!output->is_sealed && output->parameters.is_private()) {
     return make_error(ErrorCode::kInvalidArgument, "no replica has reported the seal of volume={}",
                       output->get_name());
   }
@@ -137,7 +138,9 @@ Result<std::optional<control::Lineage>> prepare_output(ClusterState& state,
     RAMVOL_RETURN_IF_ERROR(check_inherited_outputs(state, name, now));
   }
   auto parameters = decode_record<VolumeParameters>(request.parameters());
-  parameters.privacy = Privacy::kUnpublishedOutput;
+  const bool is_writable = request.keeps_output_writable() && !request.replaces_output() &&
+                           state.get_feature_level() >= kWritableOutputFeatureLevel;
+  parameters.privacy = is_writable ? Privacy::kUnpublishedWritable : Privacy::kUnpublishedOutput;
   request.set_parameters(encode_record(parameters));
   return lineage;
 }
@@ -182,7 +185,15 @@ void set_output_name(Volume& output, const std::string& name, std::uint64_t publ
   output.label.clear_output_name();
   output.label.set_output_publication_id(publication_id);
   output.lineage.clear_watched_keys();
-  output.parameters.privacy = Privacy::kPrivate;
+  if (output.parameters.is_private()) {
+    output.parameters.privacy = Privacy::kPrivate;
+    return;
+  }
+  output.parameters.privacy = Privacy::kPublishedWritable;
+  // A majority that still has the short ttl could delete the data of the next writer.
+  if (output.phase == control::PHASE_ACTIVE && output.parameters.is_deleted == 0) {
+    output.lineage.set_unfenced_name(name);
+  }
 }
 
 void schedule_output_abort(ControllerContext& context, Volume& volume) {

@@ -114,7 +114,9 @@ void Reconciler::reconcile_volume(Volume& volume) {
   }
   // A layer keeps its replicas, of which the next leader would have no reports.
   if (volume.phase == control::PHASE_ACTIVE && !volume.lineage.unfenced_name().empty() &&
-      (volume.parameters.is_deleted == 0 || !is_unfenced(state_, volume))) {
+      ((volume.parameters.is_deleted == 0 &&
+        volume.parameters.privacy != Privacy::kPublishedWritable) ||
+       !is_unfenced(state_, volume))) {
     state_.update_volume(volume, [&] { volume.lineage.clear_unfenced_name(); });
   }
   release_removed_replicas(volume);

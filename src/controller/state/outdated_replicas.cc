@@ -69,15 +69,21 @@ bool is_unfenced(ClusterState& state, const Volume& volume) {
 
 Result<void> check_name_fence(ClusterState& state, const QualifiedName& name) {
   for (const VolumeId volume_id : state.list_unfenced_volume_ids(name)) {
-    if (is_unfenced(state, *state.find_volume(volume_id))) {
+    if (const Volume& volume = *state.find_volume(volume_id); is_unfenced(state, volume)) {
       std::vector<std::string> node_names;
       std::ranges::transform(list_outdated_nodes(state, volume_id), std::back_inserter(node_names),
                              &Node::get_name);
-      return make_error(ErrorCode::kNoQuorum,
-                        "the previous volume={} may still acknowledge writes, because its deletion "
-                        "has not reached {}; bring those nodes back, or run `ramvol node remove` "
-                        "for those that are gone for good",
-                        name.name, fmt::join(node_names, ", "));
+      const std::string change =
+          state.find_volume_by_name(name) == &volume && volume.phase == control::PHASE_ACTIVE
+              ? fmt::format("the import of volume={}", name.name)
+              : fmt::format(
+                    "the previous volume={} may still acknowledge writes, because its deletion",
+                    name.name);
+      return make_error(
+          ErrorCode::kNoQuorum,
+          "{} has not reached {}; bring those nodes back, or run `ramvol node remove` "
+          "for those that are gone for good",
+          change, fmt::join(node_names, ", "));
     }
   }
   return {};

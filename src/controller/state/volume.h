@@ -153,7 +153,8 @@ struct Volume {
   }
   // Unlike is_sealed, this needs no report to the current root leader.
   [[nodiscard]] bool has_known_seal() const {
-    return is_sealed || parameters.sealed_page_count != 0 || label.output_publication_id() != 0;
+    return is_sealed || parameters.sealed_page_count != 0 ||
+           (label.output_publication_id() != 0 && parameters.is_private());
   }
   [[nodiscard]] bool may_accept_writes() const { return !has_known_seal() && !is_retired; }
   [[nodiscard]] bool is_replaced() const { return !lineage.replaced_name().empty(); }

@@ -10,8 +10,8 @@ namespace {
 struct OutputScenario : CloneScenario {
   using CloneScenario::CloneScenario;
 
-  Result<VolumeId> create_output(bool replaces_existing = false) {
-    const CreateOutputOptions options{"artifact", {kMiB, 15s}, replaces_existing};
+  Result<VolumeId> create_output(bool replaces_existing = false, bool stays_writable = false) {
+    const CreateOutputOptions options{"artifact", {kMiB, 15s}, replaces_existing, stays_writable};
     return call_root(&RootClient::create_output, options).map([this](const VolumeRoute& route) {
       register_volume(cluster.get_volumes(), route);
       return route.volume_id;
@@ -22,6 +22,19 @@ struct OutputScenario : CloneScenario {
     const VolumeId output_id = create_output(replaces_existing).value();
     EXPECT_OK(write_and_release(output_id, "job data"));
     return output_id;
+  }
+
+  VolumeId write_writable_output() {
+    const VolumeId output_id =
+        create_output(/*replaces_existing=*/false, /*stays_writable=*/true).value();
+    write_text(output_id, "job data");
+    return output_id;
+  }
+
+  void write_text(VolumeId volume_id, std::string_view text) {
+    const Attachment writer = cluster.attach_writer(volume_id).value();
+    EXPECT_OK(writer.write_bytes(0, text));
+    EXPECT_OK(writer.release_attachment());
   }
 
   Result<void> publish_output(VolumeId output_id, Duration ttl = {}) {
@@ -469,9 +482,13 @@ class OutputOfRecoveredRoot : public testing::Test, protected OutputScenario {
   OutputOfRecoveredRoot() : OutputScenario({.node_count = 12}) {}
 
   VolumeId seal_output_outside_root() {
+    return repeat_outside_root([this] { return seal_output(); });
+  }
+
+  VolumeId repeat_outside_root(const std::function<VolumeId()>& write_output) {
     const std::vector<SimulatedNode*> voters = get_voters(get_root_id());
     while (true) {
-      const VolumeId output_id = seal_output();
+      const VolumeId output_id = write_output();
       if (const auto nodes = get_voters(output_id);
           std::ranges::find_first_of(nodes, voters) == nodes.end()) {
         return output_id;
@@ -523,6 +540,72 @@ TEST_F(OutputOfRecoveredRoot, IsNotPublishedIfItsJobStartedBefore) {
 }
 
 // Two attempts publish at once, and one fault hits at a random moment of their publications.
+using WritableOutput = OutputOfRecoveredRoot;
+
+TEST_F(WritableOutput, OutlivesItsShortTtlAndTakesAnotherWriter) {
+  const VolumeId output_id = write_writable_output();
+  EXPECT_EQ(find_artifact(), VolumeId{});
+  drop_updates({&cluster.get_leader(output_id)});
+
+  ASSERT_OK(publish_output(output_id));
+
+  write_text(output_id, "new data");
+  cluster.advance_time(60s);
+  EXPECT_EQ(cluster.attach_reader(output_id).value().read_bytes(0, 8).value(), "new data");
+  // The root has stored that the publication is complete.
+  std::ranges::for_each(get_voters(output_id), &SimulatedNode::stop_daemon);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  cluster.advance_time(5s);
+  EXPECT_EQ(find_artifact(), output_id);
+}
+
+TEST_F(WritableOutput, EndsByItsTtlIfItIsNotPublished) {
+  const VolumeId output_id = write_writable_output();
+
+  EXPECT_TRUE(wait_for_volumes({}));
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kNotFound);
+}
+
+TEST_F(WritableOutput, IsNotServedWhileMostReplicasHaveTheShortTtl) {
+  const VolumeId output_id = write_writable_output();
+  const Attachment importer = cluster.attach_writer(output_id).value();
+  const std::vector<SimulatedNode*> nodes = get_voters(output_id);
+  drop_updates({nodes[0], nodes[1]});
+
+  EXPECT_ERROR(publish_output(output_id), ErrorCode::kUnknownOutcome);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "artifact"), ErrorCode::kNoQuorum);
+
+  network.set_frame_filter({});
+  cluster.get_leader(get_root_id()).crash_daemon();  // Its successor repeats the updates.
+  EXPECT_EQ(find_artifact(), output_id);
+}
+
+TEST_F(WritableOutput, IsFencedLikeAnyUnsealedVolumeWhenItIsReplaced) {
+  const VolumeId output_id = write_writable_output();
+  ASSERT_OK(publish_output(output_id));
+  const Attachment writer = cluster.attach_writer(output_id).value();
+
+  ASSERT_OK(publish_output(seal_output(/*replaces_existing=*/true)));
+
+  EXPECT_FALSE(writer.write_bytes(0, "too late"));
+}
+
+TEST_F(WritableOutput, KeepsItsNameAndDataAfterARecoveryOfTheRoot) {
+  const VolumeId output_id = repeat_outside_root([this] { return write_writable_output(); });
+  drop_updates({get_voters(output_id)[0]});
+  ASSERT_OK(publish_output(output_id));
+  lose_root();
+  recover_root();
+  ASSERT_OK(call_root(&RootClient::release_names));
+  cluster.advance_time(60s);
+
+  EXPECT_EQ(find_artifact(), output_id);
+  EXPECT_EQ(get_volume("artifact").ttl_ns(), 0);
+  EXPECT_EQ(cluster.attach_writer(output_id).value().read_bytes(0, 8).value(), "job data");
+}
+
 class OutputUnderFault : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(OutputUnderFault, LeavesTheOldVolumeOrOneNewOneAndGivesTrueAnswers) {

@@ -91,6 +91,22 @@ TEST_F(Tokens, UseOnlyTheVolumesAndTheAccessOfTheirKeys) {
   }
 }
 
+TEST_F(Tokens, AreRefusedADeletionThatAnotherClientHasJustMade) {
+  const Caller reader = add_token_holder("red", {"*"});
+  filter_control_messages([&](const Host& source, const Host&, const control::Envelope& envelope) {
+    return &source == reader.client && envelope.request().has_delete_volume_id()
+               ? FrameAction::kHold
+               : FrameAction::kDeliver;
+  });
+  const auto deletion = reader.client->call_root(&RootClient::delete_volume, "main");
+  cluster.advance_time(100ms);
+  ASSERT_OK(red.call_root(&RootClient::delete_volume, "main"));
+  network.set_frame_filter({});
+  network.release_held_frames();
+
+  EXPECT_ERROR(deletion.wait_for_result(), ErrorCode::kPermissionDenied);
+}
+
 TEST_F(Tokens, KeepTheirAttachmentsWithoutTheRoot) {
   look_up(red, "main");
   filter_control_messages([](auto&, auto&, auto&) { return FrameAction::kDrop; });
