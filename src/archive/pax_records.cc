@@ -48,7 +48,7 @@ std::optional<Timestamp> parse_decimal_time(std::string_view text) {
 // Python's tarfile writes a time below 0.1 ms with an exponent.
 std::optional<Timestamp> parse_pax_time(std::string_view text) {
   const std::optional<double> seconds =
-      text.find('e') != std::string_view::npos ? parse_pax_number<double>(text) : std::nullopt;
+      text.find("e-") != std::string_view::npos ? parse_pax_number<double>(text) : std::nullopt;
   return parse_decimal_time(seconds ? fmt::format("{:.9f}", *seconds) : text);
 }
 
