@@ -384,6 +384,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [An outage of 7 s ended an attachment](bugs/outage-ends-attachment.md)
 - [An outage deleted a volume under its reader](bugs/outage-ends-ttl.md)
 - [An overloaded root leader took its backlog for silence](bugs/overloaded-root-suspected-its-nodes.md)
+- [The new threads of a job starved beside other mounts](bugs/new-threads-starved.md)
+- [A cache's warning named a time that had not passed](bugs/cache-warning-named-wrong-time.md)
 - [A machine whose link was bounded by packets collapsed](bugs/packet-bound-link-collapsed.md)
 - [With `--write-back`, a change by path returned unsaved](bugs/path-change-was-deferred.md)
 - [Three kinds of broken path were not bypassed](bugs/path-not-bypassed.md)

@@ -20,6 +20,7 @@ Result<std::unique_ptr<RenewalThread>> RenewalThread::start(const ClientConfig& 
   RAMVOL_RETURN_IF_ERROR(stack);
   std::unique_ptr<RenewalThread> self(new RenewalThread(std::move(*stack), user_loop));
   self->record_progress();
+  const InheritedPriority priority;
   Result<std::jthread> thread =
       start_thread("ramvol-renewal", [self = self.get()] { self->run_loop(); });
   RAMVOL_RETURN_IF_ERROR(thread);

@@ -9,4 +9,18 @@ namespace ramvol {
 // value or another scheduling policy.
 void raise_thread_priority();
 
+// While it exists, the threads that the calling thread starts inherit its raised priority, if it
+// has CAP_SYS_NICE. Beside other raised threads, a new one could otherwise wait for seconds before
+// it can raise its own. They must call raise_thread_priority() before they start a process.
+class InheritedPriority {
+ public:
+  InheritedPriority();
+  InheritedPriority(const InheritedPriority&) = delete;
+  InheritedPriority& operator=(const InheritedPriority&) = delete;
+  ~InheritedPriority();
+
+ private:
+  bool is_active_;
+};
+
 }  // namespace ramvol

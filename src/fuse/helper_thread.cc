@@ -89,6 +89,7 @@ FileResult<std::unique_ptr<HelperThread>> HelperThread::start_with_task(EventLoo
                                                                         const Task& first_task) {
   std::unique_ptr<HelperThread> self(new HelperThread(loop));
   try {
+    const InheritedPriority priority;
     self->thread_ = std::jthread([self = self.get(), &first_task](const std::stop_token& token) {
       raise_thread_priority();
       self->thread_id_ = gettid();

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/thread.h"
+#include "base/thread_priority.h"
 #include "base/time.h"
 #include "job/job_identity.h"
 #include "job/mount_directory.h"
@@ -19,6 +20,7 @@ Result<bool> probe_dead_mount(const fs::path& directory) {
   constexpr Duration kProbeTimeout = 2s;
   const auto is_dead = std::make_shared<std::promise<bool>>();
   std::future<bool> answer = is_dead->get_future();
+  const InheritedPriority priority;
   return start_thread("ramvol-statfs", [=] { is_dead->set_value(is_dead_mount(directory)); })
       .map([&](std::jthread thread) {
         thread.detach();

@@ -11,6 +11,7 @@
 #include <cerrno>
 
 #include "base/thread.h"
+#include "base/thread_priority.h"
 
 namespace ramvol {
 
@@ -19,6 +20,7 @@ namespace ramvol {
 int make_directory_for_user(int parent_descriptor, const char* name, const JobUser& owner) {
   const int dumpable_flag = prctl(PR_GET_DUMPABLE);
   int error = EAGAIN;
+  const InheritedPriority priority;
   std::ignore = start_thread("ramvol-mkdir", [&] {
     __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};

@@ -53,6 +53,7 @@ Result<void> MountTableWatcher::start_watching(EventLoop& loop, std::vector<Moun
   auto sockets = create_socket_pair();
   RAMVOL_RETURN_IF_ERROR(sockets);
   std::tie(stop_receiver_, stop_sender_) = std::move(*sockets);
+  const InheritedPriority priority;
   return start_thread("ramvol-mounts", [this] { watch_mount_table(); })
       .map([this](std::jthread thread) { thread_ = std::move(thread); });
 }

@@ -197,8 +197,9 @@ Result<void> MountedVolumes::add_clone(const std::function<bool()>& is_cancelled
   }
   const CloneTimeouts& timeouts = request.timeouts;
   const Time start_time = get_loop().get_time();
+  const bool follows_timeout = has_cache_timed_out_;
   const Time total_deadline =
-      has_cache_timed_out_ ? start_time : start_time + timeouts.total_timeout - cache_wait_time_;
+      follows_timeout ? start_time : start_time + timeouts.total_timeout - cache_wait_time_;
   const Duration silence_timeout = timeouts.silence_timeout.value_or(timeouts.total_timeout);
   Time deadline = total_deadline;
   TimerQueue timers(get_loop());
@@ -219,6 +220,11 @@ Result<void> MountedVolumes::add_clone(const std::function<bool()>& is_cancelled
   cache_wait_time_ += wait_time;
   if (result && volumes_.size() == volume_count && !is_cancelled()) {
     has_cache_timed_out_ = true;
+    if (follows_timeout) {
+      return make_error(ErrorCode::kNoQuorum,
+                        "another cache of this job has timed out, and the cluster has provided no "
+                        "clone meanwhile");
+    }
     return deadline == total_deadline
                ? make_error(ErrorCode::kNoQuorum, "the cluster has provided no clone within {}",
                             format_duration(timeouts.total_timeout))
@@ -240,8 +246,10 @@ Result<void> MountedVolumes::check_cache_stall(const CacheRequest& request, Dura
   }
   has_cache_timed_out_ = true;
   return make_error(ErrorCode::kNoQuorum,
-                    "no read of the version's metadata has completed within {}, so it is skipped",
-                    format_duration(request.timeouts.total_timeout));
+                    "no read of the version's metadata has completed within {}, so it is skipped; "
+                    "the job has waited {:.1f}s for clones, and {:.1f}s for that read",
+                    format_duration(request.timeouts.total_timeout), to_seconds(cache_wait_time_),
+                    to_seconds(stall_time));
 }
 
 Result<void> MountedVolumes::add_local_cache(MountRequest request, const Error& cause) {

@@ -90,6 +90,17 @@ def test_timeout_of_the_user_also_ends_while_the_root_answers(cluster):
     assert b"the cluster has provided no clone within 1s" in result.stderr
 
 
+@pytest.mark.timed
+def test_warning_of_a_second_cache_names_no_time_that_has_not_passed(cluster):
+    client = cluster.use_default_cache_timeout()
+    caches = [word for key in ("first", "second")
+              for word in ("--cache", f"{key}:{cluster.make_path(key)}:size=8MiB")]
+    with cluster.pause_daemons(*get_follower_names(cluster)):
+        result = client.run("run", *caches, "--", "true")
+    assert b"another cache of this job has timed out" in result.stderr
+    assert b"within 10s" not in result.stderr
+
+
 @pytest.mark.parametrize("options", [(), ("--rm",)])
 def test_cache_leaves_the_last_space_to_the_other_volumes(cluster, options):
     """The named volumes are requested after the clone."""

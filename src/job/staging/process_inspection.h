@@ -26,6 +26,7 @@ auto start_inspection(Function inspect) {
   constexpr Duration kMaxWait = 100ms;
   const auto task = std::make_shared<std::packaged_task<decltype(inspect())()>>(std::move(inspect));
   auto future = task->get_future();
+  const InheritedPriority priority;
   if (Result<std::jthread> thread = start_thread("ramvol-inspect", [task] {
         raise_thread_priority();
         (*task)();

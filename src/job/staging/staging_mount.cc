@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/thread.h"
+#include "base/thread_priority.h"
 #include "os/mount_table.h"
 #include "os/mount_users.h"
 
@@ -77,6 +78,7 @@ Result<std::unique_ptr<StagingMount>> StagingMount::create(const std::string& vo
 Result<FileDescriptor> StagingMount::start_stub_thread() {
   const auto stub = std::make_shared<std::promise<Result<FileDescriptor>>>();
   std::future<Result<FileDescriptor>> stub_future = stub->get_future();
+  const InheritedPriority priority;
   Result<std::jthread> thread =
       start_thread("ramvol-stub", [stub, release = stub_release_.get_future().share()] {
         FileDescriptor mount(
