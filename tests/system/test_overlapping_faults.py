@@ -115,14 +115,16 @@ def test_takeover_under_a_resumed_follower_ends_within_10_s(start_cluster):
     assert max(durations) < FAILOVER_SECONDS
 
 
-@mark_known_issue("a read times out although its data moves", failure="not any(exit_codes)")
-def test_reads_of_a_sealed_volume_survive_a_slow_link(start_cluster):
+@pytest.mark.parametrize("has_node_cache", [True, False])
+def test_reads_of_a_sealed_volume_survive_a_slow_link(start_cluster, has_node_cache):
     cluster = start_cluster(4, uses_namespaces=True)
     with mount_volume(cluster, cluster.create_volume("files")) as writer:
         (writer.path / "file").write_bytes(os.urandom(30 << 20))
     cluster.run("volume", "seal", "files")
     (node_name,) = set(cluster.hosts) - set(cluster.get_replica_nodes("files"))
     host = cluster.hosts[node_name]
+    if not has_node_cache:
+        cluster.kill_anchors(node_name)
     with ExitStack() as stack:
         readers = [
             stack.enter_context(mount_volume(host, "files", "--read-only")) for _ in range(3)
