@@ -404,6 +404,10 @@ void Channel::tick() {
     return fail_all_calls(*error);
   }
   const Duration now = dispatcher_.get_running_time();
+  // The leader's answers wait behind that frame, and on a full link no other connection may open.
+  if (target_.find_usable_target() != nullptr && sender_.is_receiving_large_frame()) {
+    clock_.record_leader_answer(now, /*is_queue_moving=*/true);
+  }
   if (now < scan_end_time_ ||
       clock_.is_past_deadline(*calls_.find_call(calls_.get_first_id()), now)) {
     fail_calls(find_denial().value_or(describe_outage()),

@@ -56,6 +56,13 @@ void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
                          .type = RequestType::kProbe}});
 }
 
+bool RequestSender::is_receiving_large_frame() const {
+  const LinkTable& links = dispatcher_.get_links();
+  return std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
+    return links.is_receiving_large_frame(member.incarnation);
+  });
+}
+
 bool RequestSender::is_queue_moving(Duration max_age) const {
   return std::ranges::any_of(route_.configuration.get_members(), [&](const Member& member) {
     return dispatcher_.get_links().is_backlog_moving(member.incarnation, max_age);

@@ -27,6 +27,8 @@ class RequestSender {
 
   // Schedules Channel::send_calls().
   void request_send() const { dispatcher_.activate_channel(channel_id_); }
+  // Returns whether LinkTable::is_receiving_large_frame() holds for any member.
+  [[nodiscard]] bool is_receiving_large_frame() const;
 
  private:
   Dispatcher& dispatcher_;

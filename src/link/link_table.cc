@@ -135,6 +135,18 @@ bool LinkTable::is_transferring(Incarnation node) const {
   return link != nullptr && link->is_awaiting_frame && link->transfer_scan_count > 0;
 }
 
+// Only a whole frame resets awaiting_scan_count, and any progress resets silent_scan_count.
+bool LinkTable::has_partial_frame(const Link& link) const {
+  return link.is_open &&
+         link.awaiting_scan_count - link.silent_scan_count >= link_tuning::kPingScans &&
+         flow_.get_state(link.connection_id).in_flight_bytes == 0;
+}
+
+bool LinkTable::is_receiving_large_frame(Incarnation node) const {
+  const Link* link = find_link(node);
+  return link != nullptr && link->transfer_scan_count > 0 && has_partial_frame(*link);
+}
+
 bool LinkTable::is_backlog_moving(Incarnation node, Duration max_age) const {
   const Link* link = find_link(node);
   return link != nullptr && link->is_open &&
@@ -429,7 +441,8 @@ bool LinkTable::check_silence(Link& link) {
   link.is_daemon_stalled =
       ++link.silent_scan_count > link_tuning::kPingScans && detect_stalled_daemon(link);
   if (link.silent_scan_count <=
-      (is_saturated || link.is_daemon_stalled ? 2 : 1) * link_tuning::kMaxSilentScans) {
+      (is_saturated || link.is_daemon_stalled || (is_client() && has_partial_frame(link)) ? 2 : 1) *
+          link_tuning::kMaxSilentScans) {
     return false;
   }
   // A saturated link may have dropped the answer, whose retransmissions this side cannot see.

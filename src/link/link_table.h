@@ -88,6 +88,10 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether the link awaits a frame, and was seen to move bytes within the last 2 s.
   [[nodiscard]] bool is_transferring(Incarnation node) const;
 
+  // Returns whether parts of a frame have been arriving for over half a second, the last within 2
+  // s.
+  [[nodiscard]] bool is_receiving_large_frame(Incarnation node) const;
+
   // Returns whether payloads wait in either direction, for credit or on the way, and are moving.
   [[nodiscard]] bool is_backlog_moving(Incarnation node, Duration max_age = Duration::max()) const;
   // Returns whether another incarnation has answered at the node's address.
@@ -187,6 +191,7 @@ class LinkTable final : public ConnectionHandler {
   [[nodiscard]] bool is_acknowledged(ConnectionId connection_id) const;
   [[nodiscard]] bool may_carry_payload(const Link& link) const;
   [[nodiscard]] bool detect_stalled_daemon(const Link& link) const;
+  [[nodiscard]] bool has_partial_frame(const Link& link) const;
   bool check_silence(Link& link);
   void start_control_connection(Link& link);
   void scan_control_connection(Link& link);
