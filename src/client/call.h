@@ -73,6 +73,12 @@ inline Lane get_lane(const Call& call) {
                                       : Lane::kControl;
 }
 
+// What a probe tells the leader about the oldest call, if that is a read or a write.
+struct CallWait {
+  Duration duration{};
+  bool is_read = false;
+};
+
 // Returns whether the call is still sent once its attachment has ended. Only the group knows the
 // outcome of a write that was sent, and a release lets a successor attach sooner.
 inline bool outlives_attachment(const Call& call) {

@@ -51,9 +51,12 @@ bool Channel::send_calls(Time now) {
     lose_target();
   }
   Call* oldest_call = calls_.find_call(calls_.get_first_id());
-  target_.send_due_probes(oldest_call != nullptr && get_lane(*oldest_call) != Lane::kControl
-                              ? clock_.get_wait_time(*oldest_call, dispatcher_.get_running_time())
-                              : Duration::zero());
+  const Lane oldest_lane = oldest_call != nullptr ? get_lane(*oldest_call) : Lane::kControl;
+  target_.send_due_probes(
+      oldest_lane == Lane::kControl
+          ? CallWait{}
+          : CallWait{clock_.get_wait_time(*oldest_call, dispatcher_.get_running_time()),
+                     oldest_lane == Lane::kRead});
   const Member* target = target_.find_usable_target();
   // Acquiring the connection makes the link expect an answer, so it waits for the first use.
   ConnectionId connection_id = kNoConnection;

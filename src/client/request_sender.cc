@@ -50,10 +50,11 @@ void RequestSender::send_call(ConnectionId connection_id, const Member& member,
 }
 
 void RequestSender::send_probe(ConnectionId connection_id, const Member& member,
-                               std::uint64_t attempt, Duration transfer_wait_time) const {
+                               std::uint64_t attempt, CallWait wait) const {
   send_call(connection_id, member, kProbeCallId, attempt,
-            {.request = {.argument = static_cast<std::uint64_t>(transfer_wait_time.count()),
-                         .type = RequestType::kProbe}});
+            {.request = {.argument = static_cast<std::uint64_t>(wait.duration.count()),
+                         .type = RequestType::kProbe}},
+            wait.is_read ? ClientRequest::kIsReadWaiting : 0);
 }
 
 bool RequestSender::is_receiving_large_frame() const {

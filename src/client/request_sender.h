@@ -20,7 +20,7 @@ class RequestSender {
   void send_call(ConnectionId connection_id, const Member& member, std::uint64_t call_id,
                  std::uint64_t attempt, const Call& call, std::uint8_t flags = 0) const;
   void send_probe(ConnectionId connection_id, const Member& member, std::uint64_t attempt,
-                  Duration transfer_wait_time = {}) const;
+                  CallWait wait = {}) const;
 
   // Returns whether payloads wait on the link to any member, and are moving.
   [[nodiscard]] bool is_queue_moving(Duration max_age = Duration::max()) const;

@@ -70,7 +70,7 @@ void TargetTracker::check_probe_timer(Duration now) {
   }
 }
 
-void TargetTracker::send_due_probes(Duration transfer_wait_time) {
+void TargetTracker::send_due_probes(CallWait wait) {
   if (!std::exchange(is_probe_due_, false) || is_pinned_) {
     return;
   }
@@ -80,7 +80,7 @@ void TargetTracker::send_due_probes(Duration transfer_wait_time) {
   }
   for (const Member& member : route_.configuration.get_members()) {
     if (probes_all_members || member.replica_id == target_id_) {
-      send_probe(member, transfer_wait_time);
+      send_probe(member, wait);
     }
   }
 }
@@ -92,12 +92,12 @@ void TargetTracker::send_probes() const {
 }
 
 // The attempt of such a probe is its send time, so the answer gives the round-trip time.
-void TargetTracker::send_probe(const Member& member, Duration transfer_wait_time) const {
+void TargetTracker::send_probe(const Member& member, CallWait wait) const {
   const auto attempt =
       static_cast<std::uint64_t>(dispatcher_.get_runtime().get_time().time_since_epoch().count());
   LinkTable& links = dispatcher_.get_links();
   const auto members = route_.configuration.get_members();
-  sender_.send_probe(links.acquire_connection(member), member, attempt, transfer_wait_time);
+  sender_.send_probe(links.acquire_connection(member), member, attempt, wait);
   // For a token, only the members of its own volume forward.
   for (const Member& other : route_.is_layer() ? members.first(0) : members) {
     links.suggest_proxy(member.incarnation, other.address);

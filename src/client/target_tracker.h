@@ -53,10 +53,9 @@ class TargetTracker {
   void request_probes_if_lost() { is_probe_due_ |= is_lost_; }
   void handle_link_opened() { is_probe_due_ |= is_lost_ || is_probe_unanswered_; }
   void check_probe_timer(Duration now);
-  // See RequestType::kProbe for `transfer_wait_time`.
-  void send_due_probes(Duration transfer_wait_time);
+  void send_due_probes(CallWait wait);
   void send_probes() const;
-  void send_probe(const Member& member, Duration transfer_wait_time = {}) const;
+  void send_probe(const Member& member, CallWait wait = {}) const;
 
   // `response` must answer a probe of send_probe().
   [[nodiscard]] Duration get_round_trip_time(const ClientResponse& response) const;

@@ -72,7 +72,9 @@ class Leader {
   void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
   void record_writer(ConnectionId connection_id) { transfer_.record_writer(connection_id); }
 
-  void record_waiting_call(Duration wait_time) { stall_detector_.record_waiting_call(wait_time); }
+  void record_waiting_call(Duration wait_time, bool is_read) {
+    stall_detector_.record_waiting_call(wait_time, is_read);
+  }
 
   void handle_append_response(const RaftMessage& message);
   void handle_renewal_response(const RaftMessage& message);

@@ -20,29 +20,35 @@ constexpr std::uint64_t kMinPromptPongCount = 3;
 
 }  // namespace
 
-void StallDetector::record_waiting_call(Duration wait_time) {
+void StallDetector::record_waiting_call(Duration wait_time, bool is_read) {
   const Duration now = state_.context.get_running_time();
-  if (wait_time >= kMinMeasuredWaitTime) {
+  const bool hides_write = is_read && client_wait_ && !client_wait_->is_read;
+  if (wait_time >= kMinMeasuredWaitTime && !hides_write) {
     client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now,
-                    state_.store.get_volume_state().last_write_index};
+                    state_.store.get_volume_state().last_write_index, is_read};
   }
 }
 
-Duration StallDetector::get_wait_time() const {
+Duration StallDetector::get_wait_time(bool includes_reads) const {
   return std::max(state_.get_uncommitted_age(),
-                  client_wait_ ? state_.context.get_running_time() - client_wait_->start_time
-                               : Duration::zero());
+                  client_wait_ && (includes_reads || !client_wait_->is_read)
+                      ? state_.context.get_running_time() - client_wait_->start_time
+                      : Duration::zero());
 }
 
 // An uncommitted entry that a quorum has stored awaits a read lease, as it would at a successor.
-bool StallDetector::has_overdue_write() const {
-  if (get_wait_time() < kMaxWaitTime) {
+bool StallDetector::is_overdue(Duration wait_time) const {
+  if (wait_time < kMaxWaitTime) {
     return false;
   }
   const LogIndex quorum_index =
       replicators_.get_quorum_value(&Progress::match_index, state_.store.log.get_last_index());
   return quorum_index <= state_.get_commit_index() ||
          state_.get_uncommitted_age() >= kMaxWaitTime + kLeaderLeaseDuration;
+}
+
+bool StallDetector::has_overdue_write() const {
+  return is_overdue(get_wait_time(/*includes_reads=*/false));
 }
 
 bool StallDetector::check_stall() {
@@ -52,15 +58,14 @@ bool StallDetector::check_stall() {
        state_.store.get_volume_state().last_write_index != client_wait_->write_index)) {
     client_wait_.reset();
   }
-  const Duration wait_time = get_wait_time();
+  const Duration wait_time = get_wait_time(/*includes_reads=*/true);
   if (wait_time < kMinMeasuredWaitTime) {
     measurement_.reset();
     return false;
   }
-  const bool has_fault =
-      check_link(now) ||
+  const bool has_crash_loop =
       std::ranges::any_of(replicators_, &Progress::has_seen_crash_loop, &Replicator::get_progress);
-  return has_fault && has_overdue_write();
+  return (check_link(now) && is_overdue(wait_time)) || (has_crash_loop && has_overdue_write());
 }
 
 // Returns whether the link is faulty. Input counts only if it may be what fills the link.

@@ -19,7 +19,7 @@ class StallDetector {
       : state_(state), replicators_(replicators) {}
 
   // A client's oldest read or write has had no verdict for `wait_time`.
-  void record_waiting_call(Duration wait_time);
+  void record_waiting_call(Duration wait_time, bool is_read);
   // Returns whether check_stall() must run at every tick.
   [[nodiscard]] bool is_active() const { return client_wait_ || measurement_; }
   // Returns whether another voter should lead.
@@ -33,6 +33,7 @@ class StallDetector {
     Duration start_time;
     Duration report_time;
     LogIndex write_index;  // Of the last applied write. The next one ends the wait.
+    bool is_read;  // Nothing shows when it has ended, so it counts only beside a faulty link.
   };
   struct Measurement {
     FlowController::Totals start_totals;
@@ -41,7 +42,8 @@ class StallDetector {
     std::vector<ReplicaId> lossy_ids;
   };
 
-  [[nodiscard]] Duration get_wait_time() const;
+  [[nodiscard]] Duration get_wait_time(bool includes_reads) const;
+  [[nodiscard]] bool is_overdue(Duration wait_time) const;
   bool check_link(Duration now);
 
   const RaftState& state_;

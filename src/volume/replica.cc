@@ -80,7 +80,8 @@ void Replica::handle_request(const Requester& requester, const ClientRequest& re
         if (raft_.get_state().is_quorum_overdue) {
           return;  // An answer could defer the client's timeout.
         }
-        leader->record_waiting_call(Duration(static_cast<Duration::rep>(request.argument)));
+        leader->record_waiting_call(Duration(static_cast<Duration::rep>(request.argument)),
+                                    (request.flags & ClientRequest::kIsReadWaiting) != 0);
       }
       return responder_.send_response(requester, Verdict::kOk);
     case RequestType::kRead:

@@ -68,6 +68,7 @@ struct CallTag {
 
 struct ClientRequest {
   static constexpr std::uint8_t kDependsOnPrevious = 1;
+  static constexpr std::uint8_t kIsReadWaiting = 1;  // On a probe: its argument is about a read.
   static constexpr std::uint8_t kIsConditional = 2;
   static constexpr std::uint8_t kIsSalvageGrant = 2;  // On a grant. See wire/salvage_marker.h.
   // On a read: the client also probes another voter, so the replica may answer without a

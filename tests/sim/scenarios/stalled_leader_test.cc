@@ -165,6 +165,25 @@ TEST_F(PartialFault, ALeaderThatHasCommittedALateWriteAfterItsRestartsStays) {
   EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
 }
 
+TEST_F(PartialFault, ALeaderThatHasAnsweredALateReadAfterItsRestartsStays) {
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRead;
+  });
+  const auto read = writer.start_read(0, 1);
+  for (int count = 0; count < 3; ++count) {
+    cluster.advance_time(500ms);
+    node_a.crash_daemon();
+  }
+  cluster.advance_time(500ms);
+  clear_frame_filter();
+  node_a.crash_daemon();
+  ASSERT_OK(read.wait_for_result(300ms));
+
+  cluster.advance_time(3s);
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 TEST_F(PartialFault, TwoFollowersThatKeepRestartingElectALeader) {
   node_a.pause_host();
   restart_repeatedly(node_b, 400ms);
