@@ -14,4 +14,9 @@ An owner is still bypassed for its delay, because one slow path can look like a 
 
 **Cost.** Beside other transfers on such a link, a dead replica delays a fetch for 4 s instead of 2.
 
-**Tests.** `NodeCaches.FetchEachChunkAboutOnceOverAFullLink` and `test_reads_of_a_sealed_volume_survive_a_slow_link`.
+**Without a node cache** the same test failed in 8 of 8 runs. A reply of 1 MiB arrived in parts about a second apart. The leader's answers waited behind it, and the handshake of the control connection never ended, so the client saw no progress.
+Such parts now count as answers, and that connection is replaced after 4 s of silence instead of 2.
+
+**Open.** Without a node cache, 4 of 16 runs still fail. In the two that were traced, the other readers' packets of 64 KiB kept the link's buffer full, and one connection got nothing for 4 s.
+
+**Tests.** `NodeCaches.FetchEachChunkAboutOnceOverAFullLink`, `SlowLinks.CarryAReplyThatHoldsUpAllAnswersForLongerThanATimeout` and `test_reads_of_a_sealed_volume_survive_a_slow_link`.

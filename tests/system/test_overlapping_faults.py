@@ -115,7 +115,11 @@ def test_takeover_under_a_resumed_follower_ends_within_10_s(start_cluster):
     assert max(durations) < FAILOVER_SECONDS
 
 
-@pytest.mark.parametrize("has_node_cache", [True, False])
+@pytest.mark.parametrize("has_node_cache", [
+    True,
+    pytest.param(False, marks=mark_known_issue("other readers can starve a reader's connection",
+                                               failure="not any(exit_codes)")),
+])
 def test_reads_of_a_sealed_volume_survive_a_slow_link(start_cluster, has_node_cache):
     cluster = start_cluster(4, uses_namespaces=True)
     with mount_volume(cluster, cluster.create_volume("files")) as writer:

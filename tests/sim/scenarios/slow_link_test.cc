@@ -85,6 +85,28 @@ TEST(SlowLinks, FailAWaitingWriteWithinTenSecondsOfTheLossOfTheMajority) {
   scenario.node_c.resume_host();
 }
 
+// The control connection cannot open on such a link, so every answer waits behind the reply.
+TEST(SlowLinks, CarryAReplyThatHoldsUpAllAnswersForLongerThanATimeout) {
+  GroupScenario scenario;
+  const Attachment reader = scenario.cluster.add_client({.max_operation_duration = 30s})
+                                .start_attach(scenario.volume_id, /*is_writer=*/false)
+                                .wait_for_result()
+                                .value();
+  ASSERT_OK(reader.start_read(0, 512 * kKiB).wait_for_result());
+  scenario.filter_frames(FrameAction::kDrop, [&](const Host& source, const Host&,
+                                                 const Frame& frame) {
+    return &source == &reader.get_client() &&
+           parse_client_request(frame).value_or(ClientRequest{.type = RequestType::kRead}).type ==
+               RequestType::kProbe;
+  });
+  for (const SimulatedNode& node : scenario.cluster.get_nodes()) {
+    scenario.network.set_link_rate(node, reader.get_client(), 40 * kKiB);
+  }
+
+  EXPECT_OK(reader.start_read(0, 512 * kKiB).wait_for_result(30s));
+  scenario.clear_frame_filter();
+}
+
 TEST(SlowLinks, DeferNoWriteOfAnAttachmentThatHasEnded) {
   GroupScenario scenario({.network = {.bytes_per_second = 64 * kKiB}});
   ASSERT_OK(scenario.writer.release_attachment());
