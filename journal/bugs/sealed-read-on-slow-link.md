@@ -19,4 +19,6 @@ Such parts now count as answers, and that connection is replaced after 4 s of si
 
 **Open.** Without a node cache, 4 of 16 runs still fail. In the two that were traced, the other readers' packets of 64 KiB kept the link's buffer full, and one connection got nothing for 4 s.
 
+At 37.5 kB/s and for 40 s, a read failed in all 4 runs without a node cache, and in 1 of 4 with one. Those volumes had a ttl of 1 s, and none was deleted.
+
 **Tests.** `NodeCaches.FetchEachChunkAboutOnceOverAFullLink`, `SlowLinks.CarryAReplyThatHoldsUpAllAnswersForLongerThanATimeout` and `test_reads_of_a_sealed_volume_survive_a_slow_link`.
