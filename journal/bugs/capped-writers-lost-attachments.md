@@ -26,6 +26,9 @@ For that reason the new rule does not mark the link as saturated either. Applyin
 
 **Result.** The case is enabled again, and passes on its own seed and on 40 others. The cases with leaders, with all roles, and with all roles and restarts each passed on 12 other seeds.
 
+**Readers** cannot see the retransmissions of their input. For them the same rule applies if the data connection is stalled while the control connection answers. With 72 readers, that lowered the mean drops from 5,560 to 4,797.
+One of 24 seeds had an election without it, and none of 32 with it.
+
 **Why a timeout still ends the attachment.** A write does not time out while its data moves; here it had not moved for 7 s. Once a write has an unknown outcome, no later write of that attachment can be ordered after it.
 
 **Cost.** A client whose payload is dropped while all its round trips are late has a floor of 8 KiB for 4 s. The budget itself grows again with each timely round trip.

@@ -35,3 +35,6 @@ Seed 302460 passes, but that is no evidence: its execution has changed, and it a
 **Tests.** `LateTimeout.IsNotCausedBySaturationWithoutProgress`, `FailingPeers.*` and `CongestionLimitTest.StaysUsableIfPeersFailBesideJitter`.
 
 `FailingPeers.DISABLED_DoNotStarveTheReadsOfAClientByShortCuts` shows what remains. With round trips of up to 80 ms and two followers that are cut off in turn for 250 to 700 ms, a read of 1 MiB took over 9 s in all of nine runs. Without that jitter, it took under 10 ms.
+
+**A further attempt.** In seed 862862 at `1d578aeb`, faults lowered a client's floor to about 10 KiB while it had no payload, and a read then ended after 10.1 s. So a floor fell below 128 KiB only while payloads moved or waited.
+That changed nothing: with and without it, 103 of 400 seeds had a floor below 32 KiB. It also raised the drops of 72 capped readers by 5%, and was not kept.

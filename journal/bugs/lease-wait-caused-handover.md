@@ -10,3 +10,8 @@
 **Fix.** An entry that a quorum has stored gets the duration of a lease more. It is not exempt, because a leader that restarts every 0.2 s never finishes that wait.
 
 **Test.** `BlockLeases.OfADeadHolderCauseNoHandoverBesideRestarts`.
+
+## An answered duplicate did not end the wait
+
+In seed 860300, a write was applied just before a restart, so its client reported a wait of 1.8 s to the next daemon, and repeated the write. Only a change of the last write's index ended such a wait, and a duplicate changes none.
+The leader handed over 0.7 s after it had answered. Now every verdict on a write ends the wait. The test is `PartialFault.ALeaderThatHasAnsweredADuplicateWriteAfterItsRestartsStays`.

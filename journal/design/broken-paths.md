@@ -71,3 +71,4 @@ twice and so keeps it, and the next cut, in one direction, is on the path to tha
 | **A link with a proxy also probes the direct path while its ping is unanswered** | 0 | 0 | 1 | 0 |
 
 The follower's frames still passed the proxy, so the leader's link had not counted as silent. The last election remains, with a leader whose clock is half again as fast as its followers' (`OneWayCuts.*`).
+After later changes the test's 60 seeds passed, but one of 720 still had that election.

@@ -419,7 +419,11 @@ bool LinkTable::check_silence(Link& link) {
                             runtime_.check_transfer_progress(link.connection_id);
   const bool has_lost_output = has_late_output && runtime_.is_retransmitting(link.connection_id);
   link.is_output_moving = has_late_output && has_progress && !has_lost_output;
-  if (has_lost_output && (has_progress || link.has_control_answer) && is_client()) {
+  // No retransmission shows the loss of an incoming payload.
+  const bool has_lost_input =
+      !has_late_output && link.has_control_answer && flow_.is_stalled(link.connection_id);
+  if (is_client() &&
+      (has_lost_input || (has_lost_output && (has_progress || link.has_control_answer)))) {
     flow_.record_dropped_payload(link.connection_id);
   }
   if (!link.is_awaiting_frame) {

@@ -72,6 +72,7 @@ class Leader {
   void follow_writer(ReplicaId successor) { transfer_.follow_writer(successor); }
   void record_writer(ConnectionId connection_id) { transfer_.record_writer(connection_id); }
 
+  void end_client_wait() { stall_detector_.end_client_wait(); }
   void record_waiting_call(Duration wait_time, bool is_read) {
     stall_detector_.record_waiting_call(wait_time, is_read);
   }

@@ -24,8 +24,7 @@ void StallDetector::record_waiting_call(Duration wait_time, bool is_read) {
   const Duration now = state_.context.get_running_time();
   const bool hides_write = is_read && client_wait_ && !client_wait_->is_read;
   if (wait_time >= kMinMeasuredWaitTime && !hides_write) {
-    client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now,
-                    state_.store.get_volume_state().last_write_index, is_read};
+    client_wait_ = {now - std::min(wait_time, kMaxWaitTime), now, is_read};
   }
 }
 
@@ -53,9 +52,7 @@ bool StallDetector::has_overdue_write() const {
 
 bool StallDetector::check_stall() {
   const Duration now = state_.context.get_running_time();
-  if (client_wait_ &&
-      (now - client_wait_->report_time > kClientWaitLifetime ||
-       state_.store.get_volume_state().last_write_index != client_wait_->write_index)) {
+  if (client_wait_ && now - client_wait_->report_time > kClientWaitLifetime) {
     client_wait_.reset();
   }
   const Duration wait_time = get_wait_time(/*includes_reads=*/true);

@@ -20,6 +20,8 @@ class StallDetector {
 
   // A client's oldest read or write has had no verdict for `wait_time`.
   void record_waiting_call(Duration wait_time, bool is_read);
+  // A write has got its verdict, which may be that of a duplicate.
+  void end_client_wait() { client_wait_.reset(); }
   // Returns whether check_stall() must run at every tick.
   [[nodiscard]] bool is_active() const { return client_wait_ || measurement_; }
   // Returns whether another voter should lead.
@@ -32,7 +34,6 @@ class StallDetector {
   struct ClientWait {
     Duration start_time;
     Duration report_time;
-    LogIndex write_index;  // Of the last applied write. The next one ends the wait.
     bool is_read;  // Nothing shows when it has ended, so it counts only beside a faulty link.
   };
   struct Measurement {

@@ -360,6 +360,10 @@ bool Proposer::append_proposal(Proposal proposal) {
 
 void Proposer::handle_applied_entry(LogIndex index, const LogEntry& entry, Verdict verdict,
                                     bool may_follow_writer) {
+  if (Leader* leader = raft_.get_leader();
+      leader != nullptr && entry.header.kind == EntryKind::kWrite && verdict != Verdict::kRetry) {
+    leader->end_client_wait();
+  }
   if (appended_requests_.empty() || appended_requests_.front().index != index) {
     return;
   }

@@ -165,6 +165,25 @@ TEST_F(PartialFault, ALeaderThatHasCommittedALateWriteAfterItsRestartsStays) {
   EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
 }
 
+TEST_F(PartialFault, ALeaderThatHasAnsweredADuplicateWriteAfterItsRestartsStays) {
+  filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
+    return parse_client_response(frame).value_or(ClientResponse{}).tag.call_id != 0;
+  });
+  const auto write = writer.start_write(0, "late");
+  for (int count = 0; count < 3; ++count) {
+    cluster.advance_time(500ms);
+    node_a.crash_daemon();
+  }
+  cluster.advance_time(500ms);
+  clear_frame_filter();
+  node_a.crash_daemon();
+  ASSERT_OK(write.wait_for_result(300ms));
+
+  cluster.advance_time(3s);
+
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
+}
+
 TEST_F(PartialFault, ALeaderThatHasAnsweredALateReadAfterItsRestartsStays) {
   filter_frames(FrameAction::kDrop, [](const Host&, const Host&, const Frame& frame) {
     return parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kRead;
