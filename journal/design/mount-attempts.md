@@ -29,7 +29,7 @@ ext4 shows both torn writes too, and [the docs](../../docs/files.md#atomic-write
 | Three processes overwrite records of 7,001 bytes and evict the file, and one reads it | 784 of 4,714 |
 | One process writes records that begin beyond the last page, and one calls `fstat` | 1,016,019 of 2,748,812 |
 
-It also gives [`ENOENT` for a replaced path](../bugs/replaced-directory-gave-enoent.md).
+It also gives [`ENOENT` for a replaced path](../bugs/replaced-directory-gave-enoent.md#ext4-does-the-same).
 
 ### `sendfile` on a reader that was killed with its watchdog
 
