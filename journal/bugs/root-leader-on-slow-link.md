@@ -12,6 +12,13 @@
 
 **Test.** `RootOnVerySlowLink.FailsNoJobOfAnotherMachine`.
 
+## The handover came too late again
+
+Once a root leader [stayed through a burst](overloaded-root-suspected-its-nodes.md), that test failed on 4 of 48 seeds. In one traced run the link dropped packets for 4 s before it counted as saturated. In another, the leader missed reports before the
+median of its own delay had risen, took that for the silence of the fleet, and stayed for 10 s. A third, whose handover took 8 s although the link was saturated, was not explained.
+
+A budget that losses have lowered now counts like saturation, and the upper quartile of the delay decides whether the leader was fast. All 48 seeds then passed. Resigning without waiting for the successor's log gained nothing more.
+
 ## The error said that no node had answered
 
 That part is fixed. A client whose request is late starts one search after another, and each finds the leader. A call that timed out just after such a start was described from a search without results.

@@ -7,4 +7,4 @@
 | `CappedLink` | None within the cap of 16 s | The link carries a quarter of the load, so each job's share is about 50 KiB/s, and it can have three operations of 512 KiB open. The slowest took 15.5 to 16.2 s |
 | A takeover after stopped clocks | 20 s | [Safety forces it](delayed-renewals.md) |
 
-The first two were 40 s.
+The first two were 40 s. On one of 16 other seeds, the writes of 24 clients took 33.1 s, which was not traced.

@@ -207,7 +207,7 @@ void Controller::report_own_load() {
   const Time now = context_.runtime.get_time();
   // Behind a bad link, this node would be slow before it has missed the reports of any other.
   if (parts_->rebuilder.is_mass_silence() && state_.get_node_counts().suspect_count > 0 &&
-      host_.get_node_delay().median < kMinSlowNodeDelay) {
+      host_.get_node_delay().upper_quartile < kMinSlowNodeDelay) {
     return_burst_end_time_ = now + kReturnBurstTime;
   }
   host_.set_root_load(now < return_burst_end_time_ ? RootLoad::kAfterSilence

@@ -18,7 +18,12 @@ Duration get_min_root_slow_time(const RaftContext& context) {
   constexpr Duration kSaturationTime = 60s;
   const Duration delay = context.delay_meter.get_delay().median;
   if (context.delay_meter.get_tick_delay() < delay / 2) {
-    const bool is_link_failing = context.flow.is_saturated() || delay >= kMaxQueueDelay;
+    // Only losses lower a budget this far, and they do so seconds before the link is saturated.
+    const bool has_losses =
+        context.flow.is_congested() &&
+        context.flow.get_limit_bytes() <= context.tuning.flow.initial_budget_bytes;
+    const bool is_link_failing =
+        has_losses || context.flow.is_saturated() || delay >= kMaxQueueDelay;
     return is_link_failing && context.root_load != RootLoad::kAfterSilence ? 0s : kBurstTime;
   }
   return delay >= kMaxCpuDelay                       ? 0s
