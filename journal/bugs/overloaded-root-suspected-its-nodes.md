@@ -34,4 +34,7 @@ In a later run at full size, two of 90,000 jobs started without their cache, eac
 **Cost.** A leader that never reads all its input notices a silent node after 12 s instead of 3 s, and a dead one after 80 s. For 15 s after an overload, a node does not notice a path that drops only the leader's large packets.
 A root leader behind a queue of 0.2 to 0.8 s stays for 10 s more, and a saturated one whose ticks are 40 to 90 ms late for 60 s.
 
-**Tests.** `RootOverload.GetsFewConnectionsAndKeepsServingWithAThirtiethOfACore`, `RootOverload.MakesANewLeaderSuspectNoHealthyNode` and `DelayedRootLink` in the simulator.
+**Left open.** `CreationsThatCannotBePlacedDoNotHoldUpTheQueue` failed on four of eight seeds. The product is wrong, and not the test: on those seeds the client takes a gateway, where a creation keeps its credit although it has left the leader's window.
+No fix was built. Returning that credit needs a new message, and all those creations fail anyway.
+
+**Tests.** `RootBacklog.ExtendsTheCallOfAJobWhoseGatewayHasNoSession`, `RootOverload.GetsFewConnectionsAndKeepsServingWithAThirtiethOfACore`, `RootOverload.MakesANewLeaderSuspectNoHealthyNode` and `DelayedRootLink` in the simulator.

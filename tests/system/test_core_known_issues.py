@@ -105,3 +105,9 @@ def test_volume_survives_two_losses_during_a_swap():
                   failure="is_accepted_by(red, isolated_node)")
 def test_isolated_node_refuses_a_revoked_token():
     run_disabled_test("sim_test", "Tokens.DISABLED_AreRevokedOnANodeThatOnlyClientsReach")
+
+
+@mark_known_issue("a creation that waits for nodes keeps its credit at the gateway",
+                  failure="is_ready")
+def test_unplaceable_creations_behind_a_gateway():
+    run_disabled_test("sim_test", "RootOverloadTest.DISABLED_*")

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "sim/scenarios/root_scenario.h"
+#include "wire/frame_type.h"
 
 namespace ramvol::sim {
 namespace {
@@ -61,7 +62,32 @@ TEST_F(RootBacklog, MakesAJobWaitOnItsFirstConnection) {
   start_burst();
 
   EXPECT_OK(create_behind_backlog().wait_for_result());
-  EXPECT_LE(held_frame_count, 1);  // It has none if a gateway serves it.
+  EXPECT_EQ(held_frame_count, 1);
+}
+
+// The leader reads nothing of the gateway's new session, and the job reaches only that gateway.
+TEST_F(RootBacklog, ExtendsTheCallOfAJobWhoseGatewayHasNoSession) {
+  SimulatedNode& gateway = cluster.add_node();
+  cluster.advance_time(1s);
+  start_burst();
+  SimulatedClient& job = cluster.add_client({.colocated_node = &gateway});
+  const Host& leader = cluster.get_leader(get_root_id());
+  network.set_frame_filter([&](const Host& source, const Host& destination, const Frame& frame) {
+    const bool is_held =
+        &source == &job ? &destination != &gateway
+                        : &source == &gateway &&
+                              (&destination == &leader || frame.type == FrameType::kProxyRequest);
+    return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  gateway.crash_daemon();
+
+  const auto result = job.call_root(&RootClient::create_volume, CreateVolumeOptions{"job", {kMiB}});
+  cluster.advance_time(10s);
+  EXPECT_FALSE(result.is_ready());
+  network.set_frame_filter({});
+  network.release_held_frames();
+
+  EXPECT_OK(result.wait_for_result());
 }
 
 TEST_F(RootBacklog, MakesAJobConnectToNoFurtherNodes) {

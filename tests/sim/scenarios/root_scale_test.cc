@@ -199,5 +199,26 @@ TEST_F(RootOverloadTest, CreationsThatCannotBePlacedDoNotHoldUpTheQueue) {
   EXPECT_LT(fleet->cluster.get_time() - start_time, 9s);
 }
 
+TEST_F(RootOverloadTest, DISABLED_CreationsThatCannotBePlacedDoNotHoldUpAGateway) {
+  start_cluster(3);
+  const std::string leader_name = get_root_summary().leader();
+  fleet->nodes[leader_name == "node-0" ? 1 : 0].pause_host();
+  fleet->cluster.advance_time(4s);
+  SimulatedClient& client =
+      fleet->cluster.add_client({.root_client = {.seed_addresses = {fleet->nodes[0].get_address(),
+                                                                    fleet->nodes[2].get_address()}},
+                                 .colocated_node = &fleet->nodes[leader_name == "node-2" ? 1 : 2]});
+  std::vector<PendingResult<VolumeRoute>> results;
+  results.reserve(300);
+  for (int index = 0; index < 300; ++index) {
+    results.push_back(client.call_root(&RootClient::create_volume,
+                                       CreateVolumeOptions{fmt::format("{}", index), {kMiB}}));
+  }
+
+  fleet->cluster.advance_time(9s);
+
+  EXPECT_TRUE(std::ranges::all_of(results, &PendingResult<VolumeRoute>::is_ready));
+}
+
 }  // namespace
 }  // namespace ramvol::sim
