@@ -12,4 +12,6 @@ The wait remains because most copies end sooner. The root group and a group that
 
 **Cost.** Such a volume pauses for the restart of its current follower, as it does for that of its leader. If that daemon does not return, the volume commits over the slow link until the anchor has rolled back.
 
+With the fix, the tester's script passed in one run, without an election or an expiry.
+
 **Test.** `RootUpgrade.WaitsOnlyForAWhileForAVoterThatKeepsCopying`.

@@ -218,10 +218,6 @@ void Network::close_socket(const std::shared_ptr<Socket>& socket) {
   socket->is_closed = true;
   socket->queued_packets.clear();
   socket->received_packets.clear();
-  if (socket->congestion.is_retransmission_pending && !socket->has_sent_close) {  // A reset.
-    socket->unsent_packets.clear();
-    socket->congestion.front_offset = 0;
-  }
   if (socket->peer->boot_count != 0 &&
       !is_shut_down_) {  // Otherwise the peer has not seen the connection.
     send_close(socket, CloseReason::kBroken);

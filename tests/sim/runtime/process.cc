@@ -248,6 +248,12 @@ bool Process::is_retransmitting(ConnectionId connection_id) {
 
 void Process::close(ConnectionId connection_id) {
   if (const auto entry = sockets_.extract(connection_id)) {
+    // The transport resets such a connection. The kernel keeps the backlog of a killed process.
+    if (Socket& socket = *entry.mapped();
+        socket.congestion.is_retransmission_pending && !socket.has_sent_close) {
+      socket.unsent_packets.clear();
+      socket.congestion.front_offset = 0;
+    }
     network_.close_socket(entry.mapped());
   }
 }
