@@ -96,14 +96,16 @@ TEST(SlowLinks, CarryAReplyThatHoldsUpAllAnswersForLongerThanATimeout) {
   scenario.filter_frames(FrameAction::kDrop, [&](const Host& source, const Host&,
                                                  const Frame& frame) {
     return &source == &reader.get_client() &&
-           parse_client_request(frame).value_or(ClientRequest{.type = RequestType::kRead}).type ==
-               RequestType::kProbe;
+           parse_client_request(frame).value_or(ClientRequest{.type = RequestType::kRead}).type !=
+               RequestType::kRead;
   });
   for (const SimulatedNode& node : scenario.cluster.get_nodes()) {
     scenario.network.set_link_rate(node, reader.get_client(), 40 * kKiB);
   }
+  const SimulatedTime start_time = scenario.cluster.get_time();
 
-  EXPECT_OK(reader.start_read(0, 512 * kKiB).wait_for_result(30s));
+  EXPECT_OK(reader.start_read(512 * kKiB, 512 * kKiB).wait_for_result(30s));
+  EXPECT_GT(scenario.cluster.get_time() - start_time, 10s);
   scenario.clear_frame_filter();
 }
 
