@@ -24,6 +24,8 @@ An independent tester's script showed a third symptom: after a stall of 3 s on t
 | 800, 1/10, 400 jobs/s, and the leader is killed | Not run | No job failed, and the full rate returned after 14 s |
 | 400, 1/30, 200 jobs/s, and the leader is killed | Not run | **135 of 4,000 jobs failed**, because the lease lapsed for 6 s |
 
+Those runs precede the return to three replicas for each creation. With it, the first row's first 12 s had 81 jobs per second, against 22 without the clock and the nodes' rules. One other execution without them did not collapse within that time.
+
 The leader's clock alone ended the outage, but left 12 to 45 jobs per second in the first row: probes still took most of its time. A node that remembered the overload for only 3 s forgot it whenever the leader was later than that, and the last row then had 401 failures.
 
 On real programs, the tester's script passed 5 of 6 runs, and none before. Waiting only for links that drop nothing had passed 5 of 6 too: that link does drop packets, and sometimes counts as saturated.

@@ -203,7 +203,7 @@ void Controller::adapt_to_load() {
 }
 
 void Controller::report_own_load() {
-  constexpr Duration kReturnBurstTime = 10s;
+  constexpr Duration kReturnBurstTime = 20s;
   const Time now = context_.runtime.get_time();
   // Behind a bad link, this node would be slow before it has missed the reports of any other.
   if (parts_->rebuilder.is_mass_silence() && state_.get_node_counts().suspect_count > 0 &&

@@ -24,7 +24,9 @@ Duration get_min_root_slow_time(const RaftContext& context) {
         context.flow.get_limit_bytes() <= context.tuning.flow.initial_budget_bytes;
     const bool is_link_failing =
         has_losses || context.flow.is_saturated() || delay >= kMaxQueueDelay;
-    return is_link_failing && context.root_load != RootLoad::kAfterSilence ? 0s : kBurstTime;
+    return context.root_load == RootLoad::kAfterSilence ? kSaturationTime
+           : is_link_failing                            ? 0s
+                                                        : kBurstTime;
   }
   return delay >= kMaxCpuDelay                       ? 0s
          : context.root_load == RootLoad::kSaturated ? kSaturationTime

@@ -224,7 +224,7 @@ TEST_F(DelayedRootLink, CausesNoHandoverWhileManySilentNodesReturn) {
   cluster.advance_time(4s);
   std::ranges::for_each(nodes, &Host::resume_host);
 
-  fill_uplink(7s, 850ms);
+  fill_uplink(17s, 850ms);
 
   EXPECT_EQ(cluster.get_raft_term(get_root_id()), RaftTerm{1});
 }
