@@ -10,9 +10,11 @@ The only other copies of the deletion were on the volume's own nodes.
 
 **Rejected: reading the survivor's log.** A follower on standby does not have the entry. And an entry that it has may be uncommitted: taking it for a deletion could delete a volume that a later leader has kept.
 
-**Fix.** After the commit, the root sends the deletion to its voters together with the commands for the replicas, and they store it as those nodes do. The command exists in release 0.4.0, so this needs no feature level.
+**A first fix** sent the voters the command that deletes a replica, which they stored as a tombstone. An independent tester then found that a deleted parent and a replaced volume still reappeared, because that command cannot express them.
+
+**Fix.** Once such a change has committed, the root leader sends a heartbeat to every follower, with the entries and the commit index. That leaves before the replicas' reports, which the answer awaits. No message is new, so this needs no feature level.
 A deletion that no surviving node has received still [reappears](../../docs/operations.md#what-is-recovered), because it is in no memory.
 
-**Cost.** Up to five more commands for each deletion by a user, and none for a job's own volumes. A first version also made each voter report, which `BusyLeader.GetsAboutOneReportForEachNewReplica` refused with 290 reports instead of at most 250.
+**Cost.** Up to four more appends and their answers for each deletion by a user and each replacement. A job's deletions of its own volumes cause none.
 
-**Tests.** `RecoveryFromLaggingVoters.KeepsTheDeletionOfAVolumeWhoseNodesAreLost` fails without the fix. The system test is no longer a known issue.
+**Tests.** `RecoveryFromStandbyVoters.*` fail without the fix. The system test is no longer a known issue.

@@ -19,6 +19,7 @@
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/membership/replica_reports.h"
 #include "controller/membership/volume_refresh.h"
+#include "wire/temporary_marker.h"
 
 namespace ramvol {
 namespace {
@@ -558,8 +559,13 @@ void Controller::find_volume(const RequestOrigin& origin, const QualifiedName& n
 void Controller::delete_volume_by_id(const RequestOrigin& origin, VolumeId volume_id) {
   const Result<Volume*> volume = find_active_volume(volume_id);
   if (volume) {
+    // Most deletions are those of jobs for their own volumes, which nobody else looks up.
+    const bool is_job_volume = (*volume)->is_retired || is_generated_name((*volume)->get_name()) ||
+                               (*volume)->parameters.ttl == kTemporaryVolumeTtl;
     delete_volume_on_request(state_, **volume);
-    send_deletion_to_root_voters(context_, **volume);
+    if (!is_job_volume) {
+      context_.store.push_to_all_followers();
+    }
   } else if (volume.error().code == ErrorCode::kNoQuorum && !state_.has_complete_inventory()) {
     return context_.respond(origin, encode_error(volume.error()));
   }

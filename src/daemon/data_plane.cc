@@ -211,6 +211,12 @@ class SegmentDataPlane final : public DataPlane, private Poller {
     }
   }
 
+  void send_heartbeats(VolumeId volume_id) override {
+    if (Leader* leader = activate_leader(volume_id); leader != nullptr) {
+      leader->schedule_heartbeats();
+    }
+  }
+
   [[nodiscard]] std::optional<LeadershipId> get_leadership(VolumeId volume_id) const override {
     Replica* replica = replicas_.find_replica(volume_id);
     const Leader* leader = replica != nullptr ? replica->get_raft().get_leader() : nullptr;

@@ -555,10 +555,8 @@ void RootSession::delete_replica(const control::DeleteReplica& command) {
   if (command.is_volume_deleted()) {
     local_state_.store_deletion(VolumeId{command.volume_id()});
   }
-  if (const ReplicaId replica_id{command.replica_id()}; replica_id != kNoReplica) {
-    host_.delete_replica(VolumeId{command.volume_id()}, replica_id);
-    reporter_.force_report(VolumeId{command.volume_id()});
-  }
+  host_.delete_replica(VolumeId{command.volume_id()}, ReplicaId{command.replica_id()});
+  reporter_.force_report(VolumeId{command.volume_id()});
 }
 
 void RootSession::skip_command_sequence(std::uint64_t command_sequence) {

@@ -157,6 +157,8 @@ class ReplicaHost {
 
   // Asks a leader to hand over to `successor`, or to any current voter if that is kNoReplica.
   virtual void transfer_leadership(VolumeId volume_id, ReplicaId successor) = 0;
+  // If this node leads the group, sends its entries and its commit index to every member now.
+  virtual void send_heartbeats(VolumeId volume_id) = 0;
 
   // The rest serves the root group, which has no attachment.
 

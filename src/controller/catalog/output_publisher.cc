@@ -177,6 +177,9 @@ Result<VolumeId> publish_or_abort_output(ControllerContext& context, TenantId te
   if (is_aborted) {
     return make_changed_name_error(request.name());
   }
+  if (output->lineage.replaced_volume_id() != 0) {
+    context.store.push_to_all_followers();
+  }
   return VolumeId{output->lineage.replaced_volume_id()};
 }
 

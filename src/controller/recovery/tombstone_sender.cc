@@ -7,9 +7,6 @@
 #include <set>
 #include <utility>
 
-#include "control/limits.h"
-#include "wire/temporary_marker.h"
-
 namespace ramvol {
 namespace {
 
@@ -102,23 +99,6 @@ control::Tombstones encode_tombstones(const std::vector<const MissedChanges*>& a
 }
 
 }  // namespace
-
-// Most deletions are those of jobs for their own volumes, which nobody else looks up.
-void send_deletion_to_root_voters(ControllerContext& context, const Volume& volume) {
-  if (volume.phase != control::PHASE_DELETED || volume.is_retired ||
-      is_generated_name(volume.get_name()) || volume.parameters.ttl == kTemporaryVolumeTtl) {
-    return;
-  }
-  for (const PlacedReplica& voter : context.state.get_root_volume().replicas) {
-    if (voter.is_voter() && voter.node->accepts_commands() &&
-        std::ranges::count(volume.replicas, voter.node, &PlacedReplica::node) == 0) {
-      control::NodeCommand command;
-      command.mutable_delete_replica()->set_volume_id(get_value(volume.volume_id));
-      command.mutable_delete_replica()->set_is_volume_deleted(true);
-      context.send_command(*voter.node, std::move(command));
-    }
-  }
-}
 
 TombstoneSender::TombstoneSender(ControllerContext& context, const Membership& membership)
     : context_(context), membership_(membership) {

@@ -20,8 +20,4 @@ class TombstoneSender {
   const Membership& membership_;
 };
 
-// Stores the deletion of `volume` on the root's voters as early as on its replicas. A voter on
-// standby gets the log entry up to a heartbeat later, and a recovery would take its older record.
-void send_deletion_to_root_voters(ControllerContext& context, const Volume& volume);
-
 }  // namespace ramvol

@@ -55,6 +55,12 @@ class RecordStore {
   // The same, but also waits until a majority has confirmed the leadership after this call.
   void run_after_confirmation(std::function<void()> function);
 
+  // Makes every follower apply the changes so far as soon as they have committed. One on standby
+  // otherwise does so up to a heartbeat later, and a recovery would take its older records.
+  void push_to_all_followers() {
+    run_after_commit([this] { host_.send_heartbeats(volume_id_); });
+  }
+
   // Proposes the changes since the last call as one batch. Call it from a poller.
   void flush();
 

@@ -1,9 +1,7 @@
 // A recovered root deletes nothing, and frees no name, because of what it has not seen.
 #include <ranges>
-#include <set>
 
 #include "sim/scenarios/clone_scenario.h"
-#include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -101,36 +99,56 @@ TEST_P(RecoveredRoot, GivesNoNameAwayBeforeTheInventories) {
   EXPECT_OK(recovery.wait_for_result());
 }
 
-// The voters that survive get the root's entries late, as standby followers do.
-TEST(RecoveryFromLaggingVoters, KeepsTheDeletionOfAVolumeWhoseNodesAreLost) {
-  RootScenario scenario({.node_count = 9});
-  SimulatedCluster& cluster = scenario.cluster;
-  const Nodes voters = scenario.get_voters(scenario.get_root_id());
-  const std::span survivors = std::span(voters).last(2);
-  Nodes nodes;
-  while (nodes.empty() || std::ranges::find_first_of(nodes, survivors) != nodes.end()) {
-    std::ignore = scenario.call_root(&RootClient::delete_volume, "deleted");
-    nodes = scenario.get_voters(
-        scenario.create_volume("deleted", kMiB, voters[0]->get_name()).value().volume_id);
+class RecoveryFromStandbyVoters : public RecoveredRoot {
+ protected:
+  // Loses `nodes` and all root voters but the two that have applied the least.
+  void recover_without(Nodes nodes) {
+    Nodes voters = get_voters(get_root_id());
+    std::ranges::stable_sort(voters, std::greater(), [this](const SimulatedNode* node) {
+      return node->get_data_plane()->get_usage(get_root_id())->applied_index;
+    });
+    nodes.insert(nodes.end(), voters.begin(), voters.begin() + 3);
+    std::ranges::for_each(nodes, &SimulatedNode::replace_anchor);
+    recover_root();
   }
-  cluster.advance_time(1s);
-  scenario.network.set_frame_filter([&](const Host&, const Host& target, const Frame& frame) {
-    return parse_raft_message(frame) && std::ranges::count(survivors, &target) != 0
-               ? FrameAction::kDrop
-               : FrameAction::kDeliver;
-  });
-  ASSERT_OK(scenario.call_root(&RootClient::delete_volume, "deleted"));
-  std::ranges::copy(std::span(voters).first(3), std::back_inserter(nodes));
-  for (SimulatedNode* node : std::set(nodes.begin(), nodes.end())) {
-    node->kill_anchor();
-  }
-  scenario.network.set_frame_filter({});
+};
 
-  scenario.root_epoch =
-      scenario.call_root(&RootClient::start_root_recovery, /*is_forced=*/true).value();
-  cluster.advance_time(25s);
+INSTANTIATE_TEST_SUITE_P(HasSurvivors, RecoveryFromStandbyVoters, testing::Values(true));
 
-  EXPECT_EQ(scenario.call_root(&RootClient::list_volumes).value().size(), 0);
+TEST_P(RecoveryFromStandbyVoters, KeepsTheDeletionOfAVolumeWhoseNodesAreLost) {
+  const Nodes nodes = get_voters(create_kept_volume());
+  cluster.advance_time(2s);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "kept"));
+
+  recover_without(nodes);
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "kept"), ErrorCode::kNotFound);
+}
+
+TEST_P(RecoveryFromStandbyVoters, KeepsTheDeletionOfAParentWhoseNodesAreLost) {
+  const Nodes nodes = get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  ASSERT_OK(clone_volume("parent", "clone"));
+  cluster.advance_time(2s);
+  ASSERT_OK(call_root(&RootClient::delete_volume, "parent"));
+
+  recover_without(nodes);
+
+  EXPECT_ERROR(call_root(&RootClient::find_volume, "parent"), ErrorCode::kNotFound);
+}
+
+TEST_P(RecoveryFromStandbyVoters, KeepsTheReplacementOfAVolumeWhoseNodesAreLost) {
+  const VolumeId replaced_id = create_kept_volume();
+  const Nodes nodes = get_voters(replaced_id);
+  const CreateOutputOptions options{"kept", {kMiB, 15s}, /*replaces_existing=*/true};
+  const VolumeRoute output = call_root(&RootClient::create_output, options).value();
+  register_volume(cluster.get_volumes(), output);
+  ASSERT_OK(write_and_release(output.volume_id, "job data"));
+  cluster.advance_time(2s);
+  ASSERT_OK(call_root(&RootClient::publish_output, "kept", output.volume_id, Duration()));
+
+  recover_without(nodes);
+
+  EXPECT_EQ(call_root(&RootClient::list_volumes).value().size(), 1);
 }
 
 TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {

@@ -75,6 +75,7 @@ class FakeReplicaHost : public ReplicaHost {
   std::optional<ReplicaStatus> get_status(VolumeId) const override { return {}; }
   std::optional<ReplicaUsage> get_usage(VolumeId) const override { return {}; }
   void reconfigure(VolumeId, std::uint64_t, std::span<const Member>) override {}
+  void send_heartbeats(VolumeId /*volume_id*/) override {}
   void transfer_leadership(VolumeId, ReplicaId) override {}
   std::optional<LeadershipId> get_leadership(VolumeId) const override { return 1; }
 
