@@ -13,4 +13,7 @@ And with the pause removed altogether, a reader without another attachment still
 **Fix.** The pause now applies only while the client has no open link, and so no proxy. The call that it skips could only repeat the delegate's own attempts. The idle readers of a popular volume have no such link, so they cause no more connections.
 A reader that reaches no member, directly or through a node that it knows, loses its attachment like any client that is cut off.
 
+**A variant**, from an independent tester: a client connects only to each volume's target. If the local node led its other volume, it had no link that could be a proxy, unlike a client of 0.4.0.
+An overdue renewal that no member has answered now first opens links to two members of the client's other volumes. That costs a delegate two connections while its group is silent.
+
 **Tests.** `RenewalsThroughProxy.*`.

@@ -169,6 +169,9 @@ void DirectRenewer::close_connection() {
 // delegate, unless it has no proxy: a call would then only repeat its own attempts.
 void DirectRenewer::submit_overdue_call() {
   const Time now = runtime_.get_time();
+  if (!has_member_answered_) {
+    dispatcher_.connect_to_proxies(channel_->get_route());
+  }
   const bool may_have_proxy = has_member_answered_ || dispatcher_.get_links().has_open_link();
   if (is_delegate_ && !has_ttl_ && !may_have_proxy && now - call_time_ < kRouteCallInterval) {
     return start_timer(call_timer_id_, kMaxFirstPathDelay, &DirectRenewer::submit_overdue_call);

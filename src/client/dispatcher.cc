@@ -1,6 +1,8 @@
 #include "client/dispatcher.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "base/tuning.h"
 #include "client/channel.h"
@@ -68,6 +70,26 @@ std::shared_ptr<Channel> Dispatcher::acquire_reader_channel(VolumeRoute route) {
 Channel* Dispatcher::find_channel(std::uint64_t channel_id) const {
   const auto channel = channels_.find(channel_id);
   return channel == channels_.end() ? nullptr : channel->second;
+}
+
+void Dispatcher::connect_to_proxies(const VolumeRoute& route) {
+  std::map<Incarnation, Member> proxies;  // Ordered, so that a simulation is deterministic.
+  for (const auto& [channel_id, channel] : channels_) {
+    const VolumeRoute& other = channel->get_route();
+    for (const Member& member : other.configuration.get_members()) {
+      if (!other.is_layer() && !runtime_.is_local_address(member.address)) {
+        proxies.emplace(member.incarnation, member);
+      }
+    }
+  }
+  for (const Member& member : route.configuration.get_members()) {
+    proxies.erase(member.incarnation);
+  }
+  for (const auto& [node, member] : proxies | std::views::take(link_tuning::kProbedProxyCount)) {
+    if (links_.find_connection(node) == kNoConnection) {
+      links_.acquire_connection(member);
+    }
+  }
 }
 
 void Dispatcher::activate_channel(std::uint64_t channel_id) {

@@ -50,6 +50,10 @@ class Dispatcher final : private Poller, private LinkListener {
   // Returns the channel that all read attachments of the volume share, and so their batches.
   std::shared_ptr<Channel> acquire_reader_channel(VolumeRoute route);
 
+  // Opens links to members of volumes other than that of `route`, so that they can be its proxies.
+  // A channel otherwise connects only to its target, which may be on this machine.
+  void connect_to_proxies(const VolumeRoute& route);
+
   // Calls the channel's send_calls() in the next poll. Until the channel is idle again, it also
   // gets link events and ticks.
   void activate_channel(std::uint64_t channel_id);

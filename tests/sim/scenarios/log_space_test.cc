@@ -81,9 +81,6 @@ TEST_F(LogSpace, IsNotTakenByManySeparateLossesOfAMajority) {
       failing_writers[index].start_write(0, data);
     }
     cluster.advance_time(4s);
-    printf(
-        "%lu\n",
-        (unsigned long)cluster.get_node(0).get_data_plane()->get_segment_usage().used_bytes / 4096);
   }
 
   EXPECT_OK(healthy_writer.start_write(0, std::string(1 * kMiB, 'z')).wait_for_result(1s));

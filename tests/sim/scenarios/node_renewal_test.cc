@@ -326,13 +326,14 @@ TEST_F(NodeRenewals, LetTheDelegateReachTheLeaderThroughAFollower) {
 }
 
 // The only reader also writes another volume, whose nodes can be its proxies.
-class RenewalsThroughProxy : public NodeRenewals {
+// The parameter says whether the node on its machine leads that volume.
+class RenewalsThroughProxy : public NodeRenewals, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     for (const Attachment& reader : readers) {
       reader.get_client().pause_host();
     }
-    const CreateVolumeOptions options{"other", {kMiB}, other_nodes[1]->get_name()};
+    const CreateVolumeOptions options{"other", {kMiB}, other_nodes[GetParam() ? 0 : 1]->get_name()};
     writer = client.start_attach(create_files_volume(options).value().volume_id, /*is_writer=*/true)
                  .wait_for_result()
                  .value();
@@ -353,7 +354,9 @@ class RenewalsThroughProxy : public NodeRenewals {
   std::optional<Attachment> writer;
 };
 
-TEST_F(RenewalsThroughProxy, HoldATtlThatIsAddedDuringTheFault) {
+INSTANTIATE_TEST_SUITE_P(IsLeaderLocal, RenewalsThroughProxy, testing::Bool());
+
+TEST_P(RenewalsThroughProxy, HoldATtlThatIsAddedDuringTheFault) {
   cut_from_replicas(node);
   cut_from_replicas(client);
   set_short_ttl();
@@ -363,7 +366,7 @@ TEST_F(RenewalsThroughProxy, HoldATtlThatIsAddedDuringTheFault) {
   EXPECT_FALSE(is_retired());
 }
 
-TEST_F(RenewalsThroughProxy, HoldATtlThatWasAddedWhileTheDelegateRenewed) {
+TEST_P(RenewalsThroughProxy, HoldATtlThatWasAddedWhileTheDelegateRenewed) {
   cut_from_replicas(node);
   set_short_ttl();
   cluster.advance_time(30s);
