@@ -25,12 +25,22 @@ bool is_mutation(const control::Request& request) {
          request.has_publish_output() || request.has_mark_full_version();
 }
 
+// Returns whether every root recognizes a retry, so that it cannot undo a later change.
+bool may_retry_late(const control::Request& request) {
+  return !is_mutation(request) || request.has_create_volume() || request.has_clone_volume() ||
+         request.has_create_output() || request.has_publish_cache() ||
+         request.has_publish_output() || request.has_delete_volume_id() ||
+         request.has_delete_cache();
+}
+
 // Tells the leader that an earlier attempt may have taken effect, after `first_sequence`.
 void mark_as_retry(control::Request& request, std::uint64_t first_sequence) {
   if (request.has_create_volume()) {
     request.mutable_create_volume()->set_min_created_id(first_sequence);
   } else if (request.has_clone_volume()) {
     request.mutable_clone_volume()->set_min_created_id(first_sequence);
+  } else if (request.has_update_volume()) {
+    request.mutable_update_volume()->set_min_update_sequence(first_sequence);
   } else if (request.has_publish_cache()) {
     request.mutable_publish_cache()->set_is_retry(true);
   } else if (request.has_publish_output()) {
@@ -112,6 +122,9 @@ void LeaderChannel::exclude_pause() {
   pause_end_time_ = now;
   finder_.exclude_pause(pause_time);
   for (auto& [operation_id, operation] : operations_) {
+    if (operation.unresolved_count > 0 && !may_retry_late(operation.request)) {
+      continue;
+    }
     const Duration time_left = get_time_left(operation);
     operation.timeout_start_time =
         std::max(operation.timeout_start_time,

@@ -19,8 +19,9 @@ class LeaderChannel {
   // after the call has completed (controller/attempt_fence.h). An error response becomes
   // an Error. The call fails with the errors that root_client.h lists at `timeout` after
   // `start_time`, or after the latest notice of the leader's overload. A deferral gives it twice
-  // that time, and a pause of this process does not count. It fails with kBusy if the optional
-  // is_cancelled() is true before an attempt, and no earlier one can have had an effect.
+  // that time, and a pause of this process counts only if a retry could undo a later change. It
+  // fails with kBusy if the optional is_cancelled() is true before an attempt, and no earlier one
+  // can have had an effect.
   void send_request(control::Request request, Time start_time, Callback<control::Response> callback,
                     std::function<bool()> is_cancelled = {});
 

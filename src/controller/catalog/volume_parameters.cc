@@ -100,6 +100,16 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
   VolumeParameters parameters = volume.parameters;
   parameters.size_bytes = request.has_size_bytes() ? request.size_bytes() : parameters.size_bytes;
   parameters.ttl = request.has_ttl_ns() ? Duration(request.ttl_ns()) : parameters.ttl;
+  if (request.min_update_sequence() != 0 &&
+      volume.lineage.update_sequence() >= request.min_update_sequence() &&
+      (parameters.size_bytes != volume.parameters.size_bytes ||
+       parameters.ttl != volume.parameters.ttl)) {
+    return make_error(
+        ErrorCode::kUnknownOutcome,
+        "another update of volume={} may have followed an earlier attempt of this one; "
+        "check its values, and repeat the command",
+        volume.get_name());
+  }
   RAMVOL_RETURN_IF_ERROR(validate_volume_parameters(parameters));
   if (parameters.size_bytes != volume.parameters.size_bytes) {
     if (Result<bool> has_space = prepare_growth(context, volume, parameters, may_wait);
@@ -110,8 +120,10 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
   if (request.has_ttl_ns()) {
     volume.lost_time.reset();
   }
+  const std::uint64_t update_sequence = state.allocate_sequence();
   state.update_volume(volume, [&] {
     volume.parameters = parameters;
+    volume.lineage.set_update_sequence(update_sequence);
     if (request.has_ttl_ns() && state.is_from_earlier_epoch(volume.volume_id)) {
       volume.lineage.set_has_own_ttl(true);
     }

@@ -36,6 +36,27 @@ class DelayedRequest : public testing::TestWithParam<HeldPath>, protected CloneS
     return result;
   }
 
+  // Returns once the call has taken effect, and the client is isolated without its answer.
+  template <typename Method, typename... Arguments>
+  auto call_with_lost_answer(Method method, const Arguments&... arguments) {
+    filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
+      if (&destination == &client && envelope.response().has_done()) {
+        network.isolate_host(client);
+      }
+      return FrameAction::kDeliver;
+    });
+    auto result = client.call_root(method, arguments...);
+    cluster.advance_time(1s);
+    network.set_frame_filter({});
+    EXPECT_FALSE(result.is_ready());
+    return result;
+  }
+
+  void reconnect_client() {
+    network.reset_connections(client);
+    network.heal_partitions();
+  }
+
   void deliver_held_attempt() {
     network.heal_partitions();
     cluster.advance_time(1s);
@@ -163,6 +184,40 @@ TEST_P(DelayedRequest, ARetryDoesNotRemoveAReplacementNode) {
 
   EXPECT_OK(removal.wait_for_result());
   EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
+TEST_P(DelayedRequest, ARetryDoesNotRestoreATtl) {
+  const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
+  const auto update =
+      call_with_lost_answer(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 1h});
+  ASSERT_NE(get_volume("volume").ttl_ns(), 0);
+  ASSERT_OK(call_root(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 0s}));
+  reconnect_client();
+
+  const Result<void> result = update.wait_for_result();
+  EXPECT_TRUE(result || result.error().code == ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_volume("volume").ttl_ns(), 0);
+}
+
+TEST_P(DelayedRequest, ARetryConfirmsItsOwnUpdate) {
+  const VolumeId volume_id = create_files_volume({"volume", {kMiB}}).value().volume_id;
+  const auto update =
+      call_with_lost_answer(&RootClient::update_volume, volume_id, VolumeUpdate{.ttl = 1h});
+  reconnect_client();
+
+  EXPECT_OK(update.wait_for_result());
+}
+
+TEST_P(DelayedRequest, APausedCallerDoesNotRepeatACancelledDrain) {
+  const std::string name = cluster.get_node(6).get_name();
+  const auto drain = call_with_lost_answer(&RootClient::drain_node, name, true);
+  client.pause_host();
+  ASSERT_OK(call_root(&RootClient::drain_node, name, false));
+  cluster.advance_time(12s);
+  reconnect_client();
+  client.resume_host();
+
+  EXPECT_ERROR(drain.wait_for_result(), ErrorCode::kUnknownOutcome);
 }
 
 }  // namespace
