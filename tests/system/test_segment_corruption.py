@@ -43,11 +43,13 @@ def test_verify_repairs_and_reports_the_pages_of_a_layer(start_cluster):
     cluster.run("volume", "delete", "parent")
 
     def verify_after_corruption(*node_names):
-        for name in node_names:
-            with map_segment(cluster.anchors[name]) as segment:
-                offset = -1
-                while (offset := segment.find(data, offset + 1)) >= 0:
-                    segment[offset] ^= 1
+        # A running scrubber would repair one replica from the next.
+        with cluster.pause_daemons(*node_names):
+            for name in node_names:
+                with map_segment(cluster.anchors[name]) as segment:
+                    offset = -1
+                    while (offset := segment.find(data, offset + 1)) >= 0:
+                        segment[offset] ^= 1
         result = cluster.run("volume", "verify", "clone", "--json", check=False)
         report = json.loads(result.stdout)
         return result.returncode, report["consistent"], report["layers"][0]["replicas"]
