@@ -28,13 +28,13 @@ Those runs precede the return to three replicas for each creation. With it, the 
 
 The leader's clock alone ended the outage, but left 12 to 45 jobs per second in the first row: probes still took most of its time. A node that remembered the overload for only 3 s forgot it whenever the leader was later than that, and the last row then had 401 failures.
 
-On real programs, the tester's script passed 5 of 6 runs, and none before. Waiting only for links that drop nothing had passed 5 of 6 too: that link does drop packets, and sometimes counts as saturated.
+On real programs, the tester's script passed none before, and 6 of 6 runs with a shortened observation now. With a wait of 10 s instead of 20 s after the nodes' silence, it had 2 handovers in 12 runs. Waiting only for links that drop nothing had passed 5 of 6 too: that link does drop packets, and sometimes counts as saturated.
 Without the handover, up to 5 of 500 jobs that began during the stall time out, where the handover had saved them.
 
 In a later run at full size, two of 90,000 jobs started without their cache, each on the root leader's machine, when their waits for the clone and for a read of it reached 10 s. [The warning](cache-warning-named-wrong-time.md) did not say which was long, and this was not reproduced. One possible cause: that daemon was also their node cache, and took its own delay for that of its link. A saturated leader now leaves those reads to the replicas.
 
 **Cost.** A leader that never reads all its input notices a silent node after 12 s instead of 3 s, and a dead one after 80 s. For 15 s after an overload, a node does not notice a path that drops only the leader's large packets.
-A root leader behind a queue of 0.2 to 0.8 s stays for 10 s more, and a saturated one whose ticks are 40 to 90 ms late for 60 s.
+A root leader behind a queue of 0.2 to 0.8 s stays for 10 s more, and a saturated one whose ticks are 40 to 90 ms late for 60 s. For 20 s after many nodes were silent, it stays behind any link.
 
 **Left open.** `CreationsThatCannotBePlacedDoNotHoldUpTheQueue` failed on four of eight seeds. The product is wrong, and not the test: on those seeds the client takes a gateway, where a creation keeps its credit although it has left the leader's window.
 No fix was built. Returning that credit needs a new message, and all those creations fail anyway.
