@@ -38,3 +38,5 @@ Seed 302460 passes, but that is no evidence: its execution has changed, and it a
 
 **A further attempt.** In seed 862862 at `1d578aeb`, faults lowered a client's floor to about 10 KiB while it had no payload, and a read then ended after 10.1 s. So a floor fell below 128 KiB only while payloads moved or waited.
 That changed nothing: with and without it, 103 of 400 seeds had a floor below 32 KiB. It also raised the drops of 72 capped readers by 5%, and was not kept.
+
+The series of faults remains too. In seed 2837 at `3632d0a2`, a write of 1 MiB was sent five times with a budget of 36 KB, and ended after 15.5 s. Later commits have changed that execution.
