@@ -13,3 +13,6 @@ An export whose stream has begun cannot change its volume. If an unsealed volume
 **Cost.** A request to a volume that was really deleted takes one more lookup.
 
 **Test.** `test_replaced_names.py`.
+
+A later tester's `volume update` still failed in 4 to 16% of its calls, because the root answered `invalid_argument` for a replaced volume, and only `not_found` starts the second lookup. It now answers `not_found`.
+`volume verify` of an unsealed volume that is replaced meanwhile still reports its deleted replicas as silent.

@@ -111,3 +111,9 @@ def test_isolated_node_refuses_a_revoked_token():
                   failure="is_ready")
 def test_unplaceable_creations_behind_a_gateway():
     run_disabled_test("sim_test", "RootOverloadTest.DISABLED_*")
+
+
+@mark_known_issue("the retry of a drain undoes a concurrent cancellation",
+                  failure="the node drains again")
+def test_retry_of_a_drain_after_its_cancellation():
+    run_disabled_test("sim_test", "*.DISABLED_ARetryDoesNotRepeatACancelledDrain/0")

@@ -101,6 +101,10 @@ def test_stored_data_and_tokens_work_after_each_step_of_the_upgrade(old_cluster,
         (writer.path / "new").write_bytes(os.urandom(MIB))
     assert_stored_tree(job, "unsealed")
     assert_replicas_agree(cluster, ["clone", "unsealed"])
+    cluster.run("tenant", "create", "red", "--quota", "1GiB")
+    assert cluster.use_tenant("red").run_json("volume", "list") == []
+    tenants = {tenant["name"]: tenant for tenant in cluster.run_json("tenant", "list")}
+    assert tenants["default"]["volume_count"] == len(cluster.run_json("volume", "list"))
 
 
 @pytest.mark.parametrize("version", [*VERSIONS, "unfinalized"])

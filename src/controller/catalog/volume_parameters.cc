@@ -81,7 +81,7 @@ Result<bool> start_update(ControllerContext& context, Volume& volume,
         volume.get_name());
   }
   if (volume.is_replaced()) {
-    return make_error(ErrorCode::kInvalidArgument,
+    return make_error(ErrorCode::kNotFound,
                       "volume={} cannot be updated: an output has replaced it, and it is deleted "
                       "when its last reader has left",
                       volume.get_name());

@@ -96,7 +96,6 @@ TEST_F(CopyLog, SuppliesItsEntriesToTheCompleteVoterAfterTheLossOfTheLeader) {
   finish_copy();
 }
 
-// If node B had to copy too, the loss of node A would leave no complete replica.
 TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
   write_texts_without_node_b();
   node_c.stop_daemon();
@@ -119,6 +118,7 @@ TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
   finish_copy();
 }
 
+// If node B had to copy too, the loss of node A would leave no complete replica.
 TEST_F(CopyLog, MakesTheLeaderKeepItsLogForTheSilentVoter) {
   write_texts_without_node_b();
   node_a.crash_daemon();

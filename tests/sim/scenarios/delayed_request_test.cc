@@ -208,6 +208,17 @@ TEST_P(DelayedRequest, ARetryConfirmsItsOwnUpdate) {
   EXPECT_OK(update.wait_for_result());
 }
 
+// A known issue, which tests/system/test_core_known_issues.py runs.
+TEST_P(DelayedRequest, DISABLED_ARetryDoesNotRepeatACancelledDrain) {
+  SimulatedNode& node = cluster.get_node(6);
+  const auto drain = call_with_lost_answer(&RootClient::drain_node, node.get_name(), true);
+  ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), false));
+  reconnect_client();
+
+  std::ignore = drain.wait_for_result();
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP) << "the node drains again";
+}
+
 TEST_P(DelayedRequest, APausedCallerDoesNotRepeatACancelledDrain) {
   const std::string name = cluster.get_node(6).get_name();
   const auto drain = call_with_lost_answer(&RootClient::drain_node, name, true);

@@ -228,7 +228,7 @@ TEST_F(Outputs, GiveTheReplacedVolumeNoFurtherReader) {
   EXPECT_ERROR(cluster.attach_reader(replaced_id), ErrorCode::kNotFound);
   EXPECT_ERROR(clone_volume(name, "clone"), ErrorCode::kNotFound);
   EXPECT_ERROR(call_root(&RootClient::update_volume, replaced_id, VolumeUpdate{.ttl = 0s}),
-               ErrorCode::kInvalidArgument);
+               ErrorCode::kNotFound);
   EXPECT_OK(reader.read_bytes(0, 4));
 }
 
@@ -539,7 +539,6 @@ TEST_F(OutputOfRecoveredRoot, IsNotPublishedIfItsJobStartedBefore) {
   EXPECT_OK(publish_output(seal_output()));
 }
 
-// Two attempts publish at once, and one fault hits at a random moment of their publications.
 using WritableOutput = OutputOfRecoveredRoot;
 
 TEST_F(WritableOutput, OutlivesItsShortTtlAndTakesAnotherWriter) {
@@ -606,6 +605,7 @@ TEST_F(WritableOutput, KeepsItsNameAndDataAfterARecoveryOfTheRoot) {
   EXPECT_EQ(cluster.attach_writer(output_id).value().read_bytes(0, 8).value(), "job data");
 }
 
+// Two attempts publish at once, and one fault hits at a random moment of their publications.
 class OutputUnderFault : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(OutputUnderFault, LeavesTheOldVolumeOrOneNewOneAndGivesTrueAnswers) {
