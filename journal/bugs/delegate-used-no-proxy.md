@@ -17,3 +17,8 @@ A reader that reaches no member, directly or through a node that it knows, loses
 An overdue renewal that no member has answered now first opens links to two members of the client's other volumes. That costs a delegate two connections while its group is silent.
 
 **Tests.** `RenewalsThroughProxy.*`.
+
+## The fix brought back a storm of connections
+
+With both changes, the delegate of a job that also writes a volume made 61 connection attempts in 12 s while the replicas dropped all packets. The earlier bound for eight idle jobs was 24.
+The delegate now makes no call in that case. Its own attempts alternate between a voter and the same voter through one proxy, so it still has one connection at most.

@@ -38,6 +38,7 @@ void DirectRenewer::start_renewals(Time confirmed_time, bool is_delegate) {
 void DirectRenewer::stop_renewals() {
   is_running_ = false;
   failure_count_ = 0;
+  proxy_address_.reset();
   dispatcher_.cancel_timer(timer_id_);
   dispatcher_.cancel_timer(call_timer_id_);
   close_connection();
@@ -77,7 +78,7 @@ void DirectRenewer::send_renewal() {
   if (connection_id_ == kNoConnection) {
     const FlowOptions options{runtime_.is_local_address(target->address), /*is_control=*/true};
     connection_id_ = connect_path(
-        runtime_, {target->address},
+        runtime_, {target->address, proxy_address_},
         {get_record_bytes(Hello{.receiver = target->incarnation}), get_record_bytes(options)},
         *this);
     dispatcher_.get_flow().add_connection(connection_id_, options);
@@ -123,6 +124,9 @@ void DirectRenewer::handle_frame(ConnectionId connection_id, const Frame& frame)
   if (response->verdict != Verdict::kOk) {
     return try_next_voter();
   }
+  if (proxy_address_) {  // The reads need one too.
+    dispatcher_.connect_to_proxies(channel_->get_route());
+  }
   dispatcher_.cancel_timer(call_timer_id_);
   confirmed_time_ = *std::exchange(send_time_, std::nullopt);
   feature_level_ = response->feature_level;
@@ -140,10 +144,20 @@ void DirectRenewer::handle_close(ConnectionId /*connection_id*/, CloseReason /*r
               &DirectRenewer::send_renewal);
 }
 
+// While no call looks for a proxy, each silent voter is tried again through one.
 void DirectRenewer::try_next_voter() {
   mark_rare_branch("client.renew_at_next_voter");
   close_connection();
   const Configuration& configuration = channel_->get_route().configuration;
+  const bool was_direct = !std::exchange(proxy_address_, std::nullopt);
+  if (was_direct && defers_calls() && configuration.find_member(target_id_) != nullptr) {
+    if (const std::vector<Member> proxies = dispatcher_.list_proxies(channel_->get_route());
+        !proxies.empty()) {
+      proxy_address_ = proxies[failure_count_ % proxies.size()].address;
+      return start_timer(timer_id_, generate_delay(kMaxFirstPathDelay),
+                         &DirectRenewer::send_renewal);
+    }
+  }
   const auto members = configuration.get_members();
   const auto target_index = static_cast<std::size_t>(
       std::ranges::find(members, target_id_, &Member::replica_id) - members.begin());
@@ -165,16 +179,15 @@ void DirectRenewer::close_connection() {
   send_time_.reset();
 }
 
-// A reader by itself does not learn of a ttl that is added, so it must assume one. So must a
-// delegate, unless it has no proxy: a call would then only repeat its own attempts.
+// A reader by itself does not learn of a ttl that is added, so it must assume one. A delegate's own
+// attempts use proxies too, so while no member answers, a call would only add connections.
 void DirectRenewer::submit_overdue_call() {
   const Time now = runtime_.get_time();
-  if (!has_member_answered_) {
-    dispatcher_.connect_to_proxies(channel_->get_route());
-  }
-  const bool may_have_proxy = has_member_answered_ || dispatcher_.get_links().has_open_link();
-  if (is_delegate_ && !has_ttl_ && !may_have_proxy && now - call_time_ < kRouteCallInterval) {
+  if (defers_calls() && now - call_time_ < kRouteCallInterval) {
     return start_timer(call_timer_id_, kMaxFirstPathDelay, &DirectRenewer::submit_overdue_call);
+  }
+  if (is_delegate_ || !has_member_answered_) {
+    dispatcher_.connect_to_proxies(channel_->get_route());
   }
   call_time_ = now;
   start_timer(call_timer_id_, kRenewalInterval, &DirectRenewer::submit_overdue_call);

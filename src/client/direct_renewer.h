@@ -40,6 +40,9 @@ class DirectRenewer final : public std::enable_shared_from_this<DirectRenewer>,
   void check_connect_timeout();
   void try_next_voter();
   void close_connection();
+  [[nodiscard]] bool defers_calls() const {
+    return is_delegate_ && !has_ttl_ && !has_member_answered_;
+  }
   void submit_overdue_call();
 
   Dispatcher& dispatcher_;
@@ -54,6 +57,7 @@ class DirectRenewer final : public std::enable_shared_from_this<DirectRenewer>,
   std::uint32_t feature_level_ = 0;
 
   ReplicaId target_id_ = channel_->get_route().leader_hint;
+  std::optional<Address> proxy_address_;  // Of the path to that target.
   ConnectionId connection_id_{};
   std::optional<Time> send_time_;  // Of the unanswered renewal.
 

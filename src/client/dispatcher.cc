@@ -72,7 +72,7 @@ Channel* Dispatcher::find_channel(std::uint64_t channel_id) const {
   return channel == channels_.end() ? nullptr : channel->second;
 }
 
-void Dispatcher::connect_to_proxies(const VolumeRoute& route) {
+std::vector<Member> Dispatcher::list_proxies(const VolumeRoute& route) const {
   std::map<Incarnation, Member> proxies;  // Ordered, so that a simulation is deterministic.
   for (const auto& [channel_id, channel] : channels_) {
     const VolumeRoute& other = channel->get_route();
@@ -85,8 +85,16 @@ void Dispatcher::connect_to_proxies(const VolumeRoute& route) {
   for (const Member& member : route.configuration.get_members()) {
     proxies.erase(member.incarnation);
   }
-  for (const auto& [node, member] : proxies | std::views::take(link_tuning::kProbedProxyCount)) {
-    if (links_.find_connection(node) == kNoConnection) {
+  const auto members =
+      proxies | std::views::values | std::views::take(link_tuning::kProbedProxyCount);
+  std::vector<Member> result;
+  std::ranges::copy(members, std::back_inserter(result));
+  return result;
+}
+
+void Dispatcher::connect_to_proxies(const VolumeRoute& route) {
+  for (const Member& member : list_proxies(route)) {
+    if (links_.find_connection(member.incarnation) == kNoConnection) {
       links_.acquire_connection(member);
     }
   }

@@ -50,7 +50,9 @@ class Dispatcher final : private Poller, private LinkListener {
   // Returns the channel that all read attachments of the volume share, and so their batches.
   std::shared_ptr<Channel> acquire_reader_channel(VolumeRoute route);
 
-  // Opens links to members of volumes other than that of `route`, so that they can be its proxies.
+  // Returns a few members of volumes other than that of `route`, which can be its proxies.
+  [[nodiscard]] std::vector<Member> list_proxies(const VolumeRoute& route) const;
+  // Opens links to those.
   // A channel otherwise connects only to its target, which may be on this machine.
   void connect_to_proxies(const VolumeRoute& route);
 

@@ -15,7 +15,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -116,10 +115,6 @@ class LinkTable final : public ConnectionHandler {
   // Returns whether such a warning has arrived within loss_memory, directly or forwarded.
   [[nodiscard]] bool has_loss_warning() const;
 
-  // Returns whether some link is open, whose node could be the proxy of another.
-  [[nodiscard]] bool has_open_link() const {
-    return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_open; });
-  }
   // Returns the proxy of the connections that this side opens, if they have one.
   [[nodiscard]] std::optional<Address> find_proxy_address(Incarnation node) const;
   // Names a node that is likely to forward to `node`. Does nothing if there is no link to `node`.
