@@ -337,6 +337,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A job replaced a publication that was later than its input](bugs/replace-lost-an-update.md)
 - [`volume verify` skipped the layers of a clone](bugs/verify-skipped-layers.md)
 - [A retried update undid a later one](bugs/retried-update-undid-a-later-one.md)
+- [`used_bytes` counted deleted files after a seal](bugs/seal-counted-deleted-files.md)
 - [A public monitor named a volume in a reason](bugs/monitor-named-a-volume.md)
 - [A paused `run` published the output of a failed writer](bugs/paused-run-published-failed-writer.md)
 - [A node with 5% of a CPU kept its leaderships](bugs/starved-leader-kept-its-volumes.md)

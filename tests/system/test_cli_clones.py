@@ -144,6 +144,18 @@ def test_used_bytes_count_allocated_pages(cluster):
         wait_until(lambda: get_used_mib() == 2, "only the written file counted")
 
 
+def test_used_bytes_omit_a_deleted_file_after_a_writer_without_changes(cluster):
+    directory = cluster.make_path("mount")
+    run = ("run", "--volume", f"files:{directory}", "--size", "64MiB", "--async", "--")
+    cluster.run(*run, "dd", "if=/dev/urandom", f"of={directory}/file", "bs=4k", "count=5120",
+                "oflag=dsync")
+    cluster.run(*run, "rm", directory / "file")
+    cluster.run("volume", "seal", "files")
+
+    wait_until(lambda: cluster.get_volume_info("files")["used_bytes"] < 2 * MIB, "it was counted")
+    cluster.run("volume", "clone", "files", "clone", "--size", "8MiB")
+
+
 def test_creation_after_a_seal_gets_the_released_reservation(start_cluster):
     cluster = start_cluster(3)
     size = cluster.list_nodes()[0]["capacity_bytes"] * 2 // 3 // MIB * MIB

@@ -85,6 +85,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
       pipeline_.add_change({{make_stream_discard(get_journal_stream_id(epoch + 1), {0, kEndPage}),
                              make_stream_discard(get_journal_stream_id(epoch),
                                                  {count_pages(state_.journal_bytes), kEndPage})}});
+      update_usage_record();  // The replicas distrust the record of an earlier writer.
     }
     if (inherits_checkpoint() && state_.journal_bytes == 0) {
       restrict_inherited_root();
