@@ -18,3 +18,5 @@ A deletion that no surviving node has received still [reappears](../../docs/oper
 **Cost.** Up to four more appends and their answers for each deletion by a user and each replacement. A job's deletions of its own volumes cause none.
 
 **Tests.** `RecoveryFromStandbyVoters.*` fail without the fix. The system test is no longer a known issue.
+
+**Cost.** An earlier version of this fix sent the deletion to the voters as a command. Its test, which dropped every Raft message to the surviving voters, fails with the present one, and was replaced. A voter that no Raft message reaches does not learn of the deletion.

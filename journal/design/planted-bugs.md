@@ -123,3 +123,15 @@ The original check of the second had begun to learn the layers from a surviving 
 configuration; the test now pauses it. Nodes without a replica need no inventory page; the test now gives them replicas. Both bugs are caught again.
 The seven bugs that need seeds 0 to 2,999 are caught, since seed 2934 passes without a bug. The patch of `send_journal_before_data` named only a line number, and
 no longer compiled. Every patch now replaces a line.
+
+## During the fixes of version 0.5.0
+
+At `ba0519de`, 111 of the 114 bugs whose check is a named test were caught. The other three are caught again:
+
+| Bug | Why it survived | Change |
+|---|---|---|
+| `grant_lease_without_round` | The writer's first attempt reached the deposed leader, which revoked the page | The test cuts the writer from that leader |
+| `hide_lost_layer` | The state in a report now comes from a second function | The patch changes both |
+| `retire_sealed_output` | The followers refuse that retirement too, so the leader's own check only saves a round | The patch removes both checks, and a new test withholds the publication from all replicas |
+
+So nothing shows that the loss of only one check of the last two is caught. The ten bugs that need seeds 0 to 2,999 were not run, because one of those seeds failed without a bug: 560 at that commit, and 2837 at `38d3329c`.
