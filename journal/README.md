@@ -27,6 +27,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Metadata that is read on demand, and why small files are not packed](design/metadata-index.md)
 - [A write that met a short fault and then an outage took 10.5 s](bugs/write-delayed-before-an-outage.md)
 - [An anchor aborted while its daemon was exiting](bugs/anchor-aborted-on-proc-read.md)
+- [After a downgrade of the package, `apt autoremove` removed a library of the running daemon](bugs/autoremove-took-a-daemons-library.md)
 - [A reader's page faults failed early, or waited too long, in an outage](bugs/reader-faults-in-an-outage.md)
 - [A running job published the files of a deleted cache again](bugs/deleted-cache-is-published-again.md)
 - [A recovered root freed the parent of a clone on nodes that had just joined](bugs/clone-on-uncounted-nodes.md)

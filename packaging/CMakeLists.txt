@@ -25,6 +25,7 @@ install(FILES ramvol-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/ramvol-config-vers
 install(FILES ramvol.service ramvol-monitor.service DESTINATION lib/systemd/system)
 install(DIRECTORY DESTINATION /etc/ramvol)
 install(FILES needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME ramvol.conf)
+install(FILES apt.conf DESTINATION /etc/apt/apt.conf.d RENAME 50ramvol)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

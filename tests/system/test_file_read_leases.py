@@ -121,16 +121,17 @@ def test_pages_are_never_older_than_a_read_on_another_mount(cluster, writer, rea
 
 @pytest.mark.long_fault
 def test_paused_reader_delays_one_write_and_never_answers_without_it(writer, reader, leased_reader):
+    start_time = time.monotonic()  # The reader's answer to the next write renews its lease.
     (writer.path / "file").write_bytes(b"old")
     assert (leased_reader.path / "file").read_bytes() == b"old"
     with ThreadPoolExecutor(1) as executor:
         with pause_processes([leased_reader.process]):
-            start_time = time.monotonic()
             future = executor.submit(overwrite_file, writer.path / "file", b"new")
             time.sleep(0.3)
             is_shown = future.done() or (reader.path / "file").read_bytes() != b"old"
-            assert not is_shown or time.monotonic() > start_time + LEASE_SECONDS / 2
+            assert not is_shown or time.monotonic() > start_time + LEASE_SECONDS
             future.result(timeout=LEASE_SECONDS + NO_WAIT_SECONDS)
+            assert time.monotonic() > start_time + LEASE_SECONDS
             with assert_duration_below(NO_WAIT_SECONDS, "a second write"):
                 overwrite_file(writer.path / "file", b"newer")
             future = executor.submit((leased_reader.path / "file").read_bytes)
@@ -167,11 +168,12 @@ def test_mount_without_root_reads_under_its_lease(cluster, writer):
         ThreadPoolExecutor(1) as executor,
     ):
         assert read_file() == b"old"
+        start_time = time.monotonic()  # The reader's answer to the next write renews its lease.
+        (writer.path / "other").touch()
         with pause_processes([reader.process]):
-            start_time = time.monotonic()
             future = executor.submit(overwrite_file, path, b"new")
             time.sleep(0.3)
-            assert not future.done() or time.monotonic() > start_time + LEASE_SECONDS / 2
+            assert not future.done() or time.monotonic() > start_time + LEASE_SECONDS
         future.result()
         assert read_file() == b"new"
         path.parent.rename(writer.path / "moved")

@@ -11,6 +11,7 @@ from harness.front_ends import export_with_nbdkit
 from harness.manual import check_recipes
 from harness.programs import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, assert_error, run_command
 
+APT_CONFIG_PATH = "etc/apt/apt.conf.d/50ramvol"
 C_SOURCE = """
 #include <ramvol/ramvol.h>
 int main(void) {
@@ -116,6 +117,14 @@ def check_completion(prefix):
         assert result.stdout.decode().strip() == expected_words
 
 
+def check_autoremove_exemption(root_directory):
+    """test_service.py checks the effect."""
+    result = run_command("apt-config", "--config-file", root_directory / APT_CONFIG_PATH, "dump",
+                         "--no-empty", "--format", "%v%n", "APT::NeverAutoRemove")
+    owner = run_command("dpkg-query", "--search", "*/libmimalloc.so.2").stdout.split(b":")[0]
+    assert any(re.search(pattern, owner) for pattern in result.stdout.split())
+
+
 def test_unpacked_package(cluster, tmp_path):
     run_command("cpack", "-B", tmp_path, cwd=BUILD_DIRECTORY, timeout=240)
     prefix = unpack_package(tmp_path, tmp_path / "root")
@@ -123,6 +132,7 @@ def test_unpacked_package(cluster, tmp_path):
     check_nbd_export(prefix, cluster)
     check_consumers(prefix, cluster, tmp_path)
     check_completion(prefix)
+    check_autoremove_exemption(prefix.parent)
 
 
 @pytest.mark.timeout(1800)

@@ -21,7 +21,7 @@ JOB_COMMAND = "cd; ramvol run --config job.toml --volume job:work --"
 
 
 def build_packages(directory):
-    """Build the package, and a copy with a higher version. Return their dependencies."""
+    """Build the package, a newer copy, and an older one without mimalloc. Return its Depends."""
     run_command("cpack", "-B", directory / "build", cwd=BUILD_DIRECTORY)
     (package_path,) = (directory / "build").glob("ramvol_*.deb")
     shutil.copy(package_path, directory)
@@ -29,6 +29,10 @@ def build_packages(directory):
     run_command("dpkg-deb", "--raw-extract", package_path, content)
     run_command("sed", "-i", "/^Version:/s/$/+1/", content / "DEBIAN" / "control")
     run_command("dpkg-deb", "--build", content, directory / "newer.deb")
+    run_command("sed", "-Ei", r"/^Version:/s/\+1/~1/; s/libmimalloc[^,]*, //; /50ramvol/d",
+                *(content / "DEBIAN" / name for name in ("control", "conffiles", "md5sums")))
+    shutil.rmtree(content / "etc" / "apt")
+    run_command("dpkg-deb", "--build", content, directory / "older.deb")
     dependencies = run_command("dpkg-deb", "--field", package_path, "Depends").stdout.decode()
     return [dependency.split()[0] for dependency in dependencies.split(",")]
 
@@ -147,6 +151,15 @@ def check_package_upgrade(nodes):
     assert_job_reads_data(nodes[0])
 
 
+def check_daemon_crash_after_a_downgrade(node):
+    """The anchor restarts the daemon of the replaced package, which needs its libraries."""
+    node.run_script("apt-mark auto libmimalloc2.0; apt-get install --yes --allow-downgrades "
+                    "/mnt/older.deb; apt-get autoremove --yes")
+    generation = get_generations(node)[node.name]
+    node.find_process(DAEMON_PATH).kill()
+    wait_until(lambda: get_generations(node)[node.name] == generation + 1, "the daemon restarted")
+
+
 def check_anchor_crash(nodes):
     nodes[2].find_process(ANCHOR_PATH).kill()
     wait_until(lambda: get_generations(nodes[0])["host-c"] == 1, "a new anchor joined")
@@ -182,7 +195,7 @@ def check_removal(node):
     assert node.run_script("pgrep -u ramvol", check=False).returncode == 1
     for unit in ("ramvol", "ramvol-monitor"):
         assert get_property(node, "LoadState", unit) == "not-found"
-    assert node.read_output("find /usr /etc/systemd /etc/needrestart -name '*ramvol*'") == ""
+    assert node.read_output("find /usr /etc/{apt,needrestart,systemd} -name '*ramvol*'") == ""
     node.run_script("cmp /etc/ramvol/secret /mnt/secret")
 
 
@@ -194,6 +207,7 @@ def test_service_from_installation_to_removal(nodes):
     check_monitor(nodes[0])
     check_reload_and_daemon_crash(nodes)
     check_package_upgrade(nodes)
+    check_daemon_crash_after_a_downgrade(nodes[0])
     check_anchor_crash(nodes)
     check_failed_starts(nodes[2])
     check_removal(nodes[0])

@@ -232,7 +232,7 @@ TEST(RootOverload, GetsFewConnectionsAndKeepsServingWithAThirtiethOfACore) {
   const double throughput = scenario.offer_jobs(200, 12s);
 
   scenario.network.set_connect_observer({});
-  EXPECT_GT(throughput, 70);
+  EXPECT_GT(throughput, 80);
   EXPECT_LT(connection_count, 100);
   EXPECT_TRUE(scenario.wait_for_jobs());
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.get_root_id()), RaftTerm{1});
