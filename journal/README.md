@@ -250,6 +250,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A read-only token's `volume delete` exited with 0](bugs/refused-deletion-reported-success.md)
 - [nbdkit ignored SIGTERM after a failed attach](bugs/nbdkit-ignored-sigterm.md)
 - [An import needed its size twice](bugs/import-reserved-size-twice.md)
+- [The first writer of an import did not get its root directory](bugs/import-kept-root-directory.md)
 - [A trusted job made the files of a pull request trusted](bugs/trusted-job-lifted-publisher-limits.md)
 - [Changes of the catalog that release 0.4.0 does not know](bugs/catalog-changes-at-level-3.md)
 

@@ -10,7 +10,7 @@ import termios
 
 import pytest
 
-from harness.files import MIB
+from harness.files import MIB, requires_root
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
 from harness.programs import assert_error, run_command
@@ -98,6 +98,19 @@ def test_writable_import_fits_a_quota_that_holds_its_size(cluster, tmp_path):
             (directory / "0").write_bytes(b"changed")
     extract_archive(tenant.run("volume", "export", "v").stdout, tmp_path / "copy")
     run_command("diff", "-r", tmp_path / "source", tmp_path / "copy")
+
+
+@requires_root
+def test_only_the_first_writer_of_an_import_takes_its_root_directory(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "source", 1, 1)
+    cluster.run("volume", "import", "v", "--size", "8MiB", input=archive)
+    job = ("run", "--volume", f"v:{tmp_path / 'job'}")
+    command = ("--", "sh", "-c", "stat -c '%a %u' job && chmod 755 job")
+    tmp_path.chmod(0o755)
+
+    for user, expected_status in (("2001:2001", b"700 2001\n"), ("2002:2002", b"755 2001\n")):
+        result = cluster.run(*job, "--user", user, *command, cwd=tmp_path, check=False)
+        assert result.stdout == expected_status, result.stderr
 
 
 def test_writable_import_is_unusable_until_its_end_and_yields_to_an_earlier_volume(

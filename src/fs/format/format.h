@@ -25,6 +25,10 @@ inline constexpr std::uint32_t kIncompleteFileFormatVersion = 3;
 inline constexpr std::uint32_t kLatestFormatVersion = 3;
 inline constexpr std::uint64_t kSuperblockStreamId = 0;
 
+// The epoch of an import's checkpoint. No volume that starts empty reaches it. It is odd, because
+// the journal of an empty volume is in the stream of epoch 0.
+inline constexpr std::uint64_t kImportEpoch = (std::uint64_t{1} << 48) + 1;
+
 constexpr std::uint64_t get_journal_stream_id(std::uint64_t epoch) { return 2 + epoch % 2; }
 
 struct Superblock {

@@ -207,17 +207,17 @@ Result<void> VolumeBuilder::write_bytes(std::uint64_t stream_id, std::uint64_t o
 
 Result<void> VolumeBuilder::finish_volume() {
   RAMVOL_CHECK(tree_.get_orphan_ids().empty(), "orphan_count={}", tree_.get_orphan_ids().size());
-  constexpr std::uint64_t kEpoch = 1;
   FrameEncoder frames;
   CheckpointEncoder encoder(tree_, frames);
   std::uint64_t checkpoint_bytes = 0;
   for (bool is_complete = false; !is_complete; frames = {}) {
     is_complete = encoder.encode_slice(ImportBatch::kBufferBytes);
     const Bytes slice = frames.finish_frames();
-    RAMVOL_RETURN_IF_ERROR(write_bytes(get_journal_stream_id(kEpoch), checkpoint_bytes, slice));
+    RAMVOL_RETURN_IF_ERROR(
+        write_bytes(get_journal_stream_id(kImportEpoch), checkpoint_bytes, slice));
     checkpoint_bytes += slice.size();
   }
-  const Superblock superblock = make_superblock(format_version_, kEpoch, checkpoint_bytes);
+  const Superblock superblock = make_superblock(format_version_, kImportEpoch, checkpoint_bytes);
   RAMVOL_RETURN_IF_ERROR(write_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock)));
   RAMVOL_RETURN_IF_ERROR(write_index(superblock));
   return flush_batch();

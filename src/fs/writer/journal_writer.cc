@@ -87,7 +87,8 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
                                                  {count_pages(state_.journal_bytes), kEndPage})}});
       update_usage_record();  // The replicas distrust the record of an earlier writer.
     }
-    if (inherits_checkpoint() && state_.journal_bytes == 0) {
+    if ((inherits_checkpoint() || epoch == kImportEpoch) &&
+        state_.journal_bytes == state_.superblock.get_min_journal_bytes()) {
       restrict_inherited_root();
     }
   }
