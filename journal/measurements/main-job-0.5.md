@@ -184,3 +184,8 @@ Without a fault the cores computed for 59% of the time up to the 90% mark, serve
 - **The starved machine** took 1.5 times as long as the median one. A loop in the guest is not the same as a host that withholds time, and no host withheld half of it in this run.
 - **Twice the waiting jobs** kept 87% of the throughput, by the 90% mark. The root was handed over once, and had no leader for 1.7 s.
 - Two of the four jobs without a cache ran on the root leader's machine, and got no read of their version's metadata within their 10 s. The other two ran on the starved machine, where their clone's attachment lapsed before the mount. The benchmark's command fails without its cache.
+
+## The release candidate
+
+**Questions:** do 30,000 attached jobs still survive an upgrade and the faults, now that delegates have proxies and links are reset? Does the final code keep its time, and how soon is the fleet normal after an overload?
+One machine holds neither those mounts nor 800 nodes.
