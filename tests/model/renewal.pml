@@ -42,9 +42,9 @@
 #endif
 #define DURATION 2
 #if HAS_MEMBERSHIP_CHANGE
-#define NODE_COUNT 4
+#define CLUSTER_SIZE 4
 #else
-#define NODE_COUNT 3
+#define CLUSTER_SIZE 3
 #endif
 #define NO_TIME 15
 
@@ -79,7 +79,7 @@ typedef Node {
 typedef Leadership {
   VolumeState applied;
   Entry entries[MAX_UNCOMMITTED_COUNT];
-  byte acknowledged_time[NODE_COUNT];
+  byte acknowledged_time[CLUSTER_SIZE];
   unsigned node : 2;
   unsigned entry_count : 2;
   unsigned inherited_count : 2; /* The entries before its no-op. */
@@ -89,7 +89,7 @@ typedef Leadership {
   bit is_superseded /* A later leader has committed, so its entries never will. */
 };
 
-Node nodes[NODE_COUNT];
+Node nodes[CLUSTER_SIZE];
 Leadership leaderships[MAX_TERM + 1]; /* By term, from 1. */
 VolumeState committed;
 byte latest_term = 1, real_time, jump;
@@ -143,7 +143,7 @@ inline load_voters() {
 /* Sets `quorum` to the leader and the nodes that have acknowledged the renewal of `send_time`. */
 inline load_acknowledgements(send_time) {
   quorum = 1 << LEADER.node;
-  for (index : 0 .. NODE_COUNT - 1) {
+  for (index : 0 .. CLUSTER_SIZE - 1) {
     quorum = quorum | (LEADER.acknowledged_time[index] >= send_time) << index
   }
 }
@@ -305,7 +305,7 @@ inline adopt_term(peer) {
   if
   :: count < term && leaderships[count].node == peer ->
      leaderships[count].has_accepted_renewal = false; leaderships[count].required_time = 0;
-     for (value : 0 .. NODE_COUNT - 1) { leaderships[count].acknowledged_time[value] = 0 }
+     for (value : 0 .. CLUSTER_SIZE - 1) { leaderships[count].acknowledged_time[value] = 0 }
   :: else
   fi;
   nodes[peer].current_term = MAX(count, term);
@@ -418,7 +418,7 @@ end:
 /* The candidate's log has every committed entry, but it may not have applied them. */
 inline elect_leader() {
   term = latest_term + 1;
-  select (count : 0 .. NODE_COUNT - 1);
+  select (count : 0 .. CLUSTER_SIZE - 1);
   LEADER.node = count;
   select (earlier_term : 1 .. latest_term);
   count = 0;
@@ -447,7 +447,7 @@ inline elect_leader() {
   fi;
   index = LEADER.node;
   adopt_term(index);
-  for (index : 0 .. NODE_COUNT - 1) {
+  for (index : 0 .. CLUSTER_SIZE - 1) {
     if
     :: HAS_NODE(quorum, index) ->
        adopt_term(index);
@@ -469,7 +469,7 @@ inline elect_leader() {
 /* A warm restart, or a copy pass: the segment keeps the renewal, and the heap is lost. */
 inline restart_node() {
   has_restarted = true;
-  select (count : 0 .. NODE_COUNT - 1);
+  select (count : 0 .. CLUSTER_SIZE - 1);
 #ifdef BUG_FORGET_RENEWAL
   nodes[count].renewal_time = 0;
 #endif
@@ -478,7 +478,7 @@ inline restart_node() {
     :: LEADER.node == count ->
        LEADER.has_accepted_renewal = false;
        LEADER.required_time = LEADER_NODE.renewal_time;
-       for (index : 0 .. NODE_COUNT - 1) { LEADER.acknowledged_time[index] = 0 }
+       for (index : 0 .. CLUSTER_SIZE - 1) { LEADER.acknowledged_time[index] = 0 }
     :: else
     fi
   }
