@@ -472,9 +472,9 @@ void Replica::load_usage_record() {
 std::uint64_t Replica::get_live_bytes() const {
   const std::uint64_t size_bytes = store_.identity->parameters.size_bytes;
   const std::uint64_t stored_bytes = store_.index.get_page_count() * kPageSize;
-  const std::uint64_t live_bytes = stored_bytes -
-                                   std::min(usage_record_.reclaimable_bytes, stored_bytes) +
-                                   std::min(usage_record_.inherited_bytes, size_bytes);
+  const std::uint64_t all_bytes =
+      stored_bytes + std::min(usage_record_.inherited_bytes, size_bytes);
+  const std::uint64_t live_bytes = all_bytes - std::min(usage_record_.reclaimable_bytes, all_bytes);
   return std::min(std::max(live_bytes, usage_record_.min_used_bytes),
                   std::max(size_bytes, stored_bytes));
 }

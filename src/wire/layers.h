@@ -27,7 +27,7 @@ struct LayerInfo {
 // of stream 0. It is only displayed, so it may be approximate.
 struct UsageRecord {
   std::uint64_t inherited_bytes = 0;    // Of the files' pages and metadata that are in layers.
-  std::uint64_t reclaimable_bytes = 0;  // Stored for unlinked files, until the space is needed.
+  std::uint64_t reclaimable_bytes = 0;  // Stored or inherited for unlinked files.
   // The files' pages, of which those of fallocate are not stored. It is rounded down to whole MiB,
   // so that few changes rewrite the record.
   std::uint64_t min_used_bytes = 0;
