@@ -335,6 +335,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A handler for SIGTERM excused any later exit with 143](bugs/handler-excused-exit-143.md)
 - [A change through `timeout` did not count for its script](bugs/change-behind-process-group.md)
 - [The end of a container killed a writer, and its output was published (partly open)](bugs/container-killed-writer.md)
+- [More writers in containers went unnoticed, and a kill failed a complete job (partly open)](bugs/container-writers-unnoticed.md)
 - [A rename above a nested mount, and a cover in a chroot, went unnoticed](bugs/nested-rename-and-chroot-cover.md)
 - [The audit log missed readers that attached through their node](bugs/audit-missed-node-attaches.md)
 - [The advice for nested mounts without root never worked](bugs/nested-mount-advice.md)

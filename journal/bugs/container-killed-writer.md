@@ -23,4 +23,6 @@ That tester also found two writers that were not watched, in 10 of 10 runs each:
 Its next round found an orphan that failed before the command's exit, in 20 of 20 runs. That now counts if its parent exits after its first change. The tester's own orphan lost its parent earlier, and **is still missed**: it looks like a child of the first process, whose failure a shell there may have handled. It also found two false refusals of steps. bwrap's first process counted as a killed writer if it had made a mount point, so its kill now counts only with an open file.
 And a tool with threads looked killed about once in 4,000 runs, because `exit_group` leaves SIGKILL pending in its other threads. Only the signals of the whole process are read now. That race has no test.
 
+The false failure, the descriptor limit and most early orphans were [fixed later](container-writers-unnoticed.md).
+
 **Test.** `tests/system/test_run_containers.py`.

@@ -1,13 +1,14 @@
 #include "job/container_writers.h"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
 
 #include <csignal>
-#include <vector>
 
 #include "job/descendant_reaper.h"
+#include "job/job_descendants.h"
+#include "job/staging/process_inspection.h"
 #include "net/boot_clock.h"
-#include "os/process_exit.h"
 
 namespace ramvol {
 namespace {
@@ -18,11 +19,29 @@ bool is_namespace_ending(pid_t init_id) {
   return !init || !init->is_namespace_init || !init->has_memory || init->is_killed;
 }
 
+// The kernel keeps no record of a first parent. But bwrap starts only one child. And a shell starts
+// a background process with SIGINT and SIGQUIT ignored, and has a handler for SIGCHLD itself.
+bool was_adopted_by_init(const ProcessStatus& child) {
+  constexpr std::uint64_t kBackgroundSignals = get_signal_mask(SIGINT) | get_signal_mask(SIGQUIT);
+  const std::optional<ProcessStatus> init = read_process_status(child.parent_id);
+  if (init && init->name == "bwrap") {
+    return child.inner_id != 2;
+  }
+  return init && (child.ignored_signals & kBackgroundSignals) == kBackgroundSignals &&
+         (init->ignored_signals & kBackgroundSignals) == 0 &&
+         (init->caught_signals & get_signal_mask(SIGCHLD)) == 0;
+}
+
+bool add_exit_event(const FileDescriptor& events, int descriptor, pid_t value) {
+  epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.fd = value}};
+  return epoll_ctl(events.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
 }  // namespace
 
 ContainerWriters::~ContainerWriters() {
-  for (const auto& [process_id, writer] : writers_) {
-    loop_.unwatch_descriptor(writer.pidfd.get());
+  if (exit_events_) {
+    loop_.unwatch_descriptor(exit_events_->get());
   }
 }
 
@@ -40,20 +59,97 @@ pid_t ContainerWriters::find_init_id(const ProcessStatus& process) const {
   return process.is_in_inner_namespace ? find_namespace_init_id(process.process_id) : 0;
 }
 
-void ContainerWriters::record_writer(const ProcessStatus& process) {
+// The searches take at most a tenth of the time.
+bool ContainerWriters::search_scripts() {
+  if (is_future_ready(search_)) {
+    std::vector<ProcessStatus> scripts;
+    std::tie(scripts, next_search_time_) = search_.get();
+    for (const ProcessStatus& script : scripts) {
+      add_writer(script, /*is_certain=*/false);
+    }
+  }
+  if (!search_.valid() && read_boot_clock() >= next_search_time_ &&
+      std::exchange(needs_search_, false)) {
+    search_ = start_inspection(
+        [] {
+          const Time start_time = read_boot_clock();
+          std::vector<ProcessStatus> scripts = list_container_scripts();
+          return std::pair(std::move(scripts), start_time + 10 * (read_boot_clock() - start_time));
+        },
+        /*max_wait=*/0s);
+  }
+  return needs_search_ || search_.valid();
+}
+
+void ContainerWriters::add_writer(const ProcessStatus& process, bool is_certain) {
   const pid_t process_id = process.process_id;
   if (process.is_namespace_init || writers_.contains(process_id)) {
     return;
   }
   const pid_t init_id = find_init_id(process);
-  FileDescriptor pidfd = init_id != 0 ? open_pidfd(process_id) : FileDescriptor();
-  if (pidfd.is_valid() && loop_.watch_descriptor(pidfd.get(), [this, process_id] {
-        record_exit(process_id, process_id);
-        for (auto& [id, child] : writers_) {  // The loop reports the exits in their order.
-          child.is_orphan |= child.parent_id == process_id;
-        }
-      })) {
-    writers_[process_id] = {std::move(pidfd), init_id, process.parent_id, process.name};
+  std::optional<FileDescriptor> pidfd = init_id != 0 ? open_pidfd(process_id) : FileDescriptor();
+  if (pidfd && !pidfd->is_valid()) {
+    return;
+  }
+  const std::string description = fmt::format("process={:?} pid={} {} changed it", process.name,
+                                              process_id, is_certain ? "had" : "may have");
+  if (!pidfd || !watch_writer(process_id, *pidfd)) {
+    certain_cause_ = fmt::format("{} in a container, and {}", description, kPidfdLimitCause);
+    return;
+  }
+  const bool is_child_of_init = process.parent_id == init_id;
+  writers_[process_id] = {std::move(*pidfd), init_id, process.parent_id, description,
+                          is_child_of_init && was_adopted_by_init(process)};
+  if (is_child_of_init && !init_events_.contains(init_id)) {
+    watch_init(init_id);
+  }
+}
+
+bool ContainerWriters::watch_writer(pid_t process_id, const FileDescriptor& pidfd) {
+  if (!exit_events_) {
+    FileDescriptor events(epoll_create1(EPOLL_CLOEXEC));
+    if (!loop_.watch_descriptor(events.get(), [this] { read_exits(); })) {
+      return false;
+    }
+    exit_events_ = std::make_shared<FileDescriptor>(std::move(events));
+  }
+  return add_exit_event(*exit_events_, pidfd.get(), process_id);
+}
+
+void ContainerWriters::watch_init(pid_t init_id) {
+  // The others never report their exit, so they would stay.
+  absl::erase_if(init_events_, [](const auto& entry) {
+    return is_namespace_ending(entry.first) && is_future_ready(entry.second) && !entry.second.get();
+  });
+  init_events_[init_id] = start_inspection(
+      [events = exit_events_, init_id]() -> std::unique_ptr<ExitStartEvent> {
+        std::unique_ptr<ExitStartEvent> event = ExitStartEvent::create(init_id);
+        return event && add_exit_event(*events, event->get_descriptor(), -init_id) &&
+                       !is_namespace_ending(init_id)
+                   ? std::move(event)
+                   : nullptr;
+      },
+      /*max_wait=*/0s);
+}
+
+bool ContainerWriters::may_namespace_have_ended(pid_t init_id) {
+  const auto event = init_events_.find(init_id);
+  const bool precedes_init_exit =
+      event != init_events_.end() && is_future_ready(event->second) && event->second.get();
+  return !precedes_init_exit && is_namespace_ending(init_id);
+}
+
+void ContainerWriters::read_exits() {
+  for (epoll_event event{}; exit_events_ && epoll_wait(exit_events_->get(), &event, 1, 0) > 0;) {
+    const pid_t id = event.data.fd;
+    if (id < 0) {
+      init_events_.erase(-id);
+    } else if (writers_.contains(id)) {
+      record_exit(id, id);
+      for (auto& [child_id, child] : writers_) {
+        child.is_orphan |= child.parent_id == id;
+      }
+    }
   }
 }
 
@@ -63,8 +159,11 @@ void ContainerWriters::record_close(pid_t thread_id) {
     return;
   }
   const std::optional<ProcessStatus> status = read_process_status(thread_id);
-  const auto writer =
-      status && !status->has_memory ? writers_.find(status->process_id) : writers_.end();
+  if (!status || status->has_memory) {
+    return;
+  }
+  read_exits();
+  const auto writer = writers_.find(status->process_id);
   if (writer != writers_.end() && was_process_killed(thread_id, writer->second.pidfd)) {
     record_exit(writer->first, thread_id);
   }
@@ -75,19 +174,17 @@ void ContainerWriters::record_close(pid_t thread_id) {
 void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   const auto node = writers_.extract(process_id);
   const Writer& writer = node.mapped();
-  loop_.unwatch_descriptor(writer.pidfd.get());
+  epoll_ctl(exit_events_->get(), EPOLL_CTL_DEL, writer.pidfd.get(), nullptr);
   // The parent has outlived it, and can handle its failure. If the end of the namespace has killed
   // both, the parent's exit shows that.
   if (writers_.contains(writer.parent_id) && has_process_exited(writer.pidfd)) {
     return;
   }
-  const std::string name = fmt::format("process={:?} pid={}", writer.name, process_id);
   const bool is_killed = was_process_killed(thread_id, writer.pidfd);
-  if (is_killed && is_namespace_ending(writer.init_id)) {
-    certain_cause_ =
-        name +
-        " had changed it, and got SIGKILL when its container ended; let the container's "
-        "command wait for that process";
+  if (is_killed && may_namespace_have_ended(writer.init_id)) {
+    certain_cause_ = writer.description +
+                     ", and got SIGKILL when its container ended; let the container's "
+                     "command wait for that process";
     return;
   }
   const int exit_code =
@@ -96,9 +193,9 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   if (exit_code == 0 || signal_number == SIGTERM || writers_.contains(writer.parent_id)) {
     return;
   }
-  failure_cause_ = fmt::format(
-      "{} had changed it, and ended with exit_code={} in a container, where nothing waited for it",
-      name, exit_code);
+  failure_cause_ =
+      fmt::format("{}, and ended with exit_code={} in a container, where nothing waited for it",
+                  writer.description, exit_code);
   failure_time_ = read_boot_clock();
   if (writer.is_orphan && signal_number != SIGINT && signal_number != SIGQUIT && !is_killed) {
     certain_cause_ = failure_cause_;
@@ -106,15 +203,7 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
 }
 
 std::optional<std::string> ContainerWriters::find_interruption(Time time) {
-  std::vector<pid_t> exited_ids;
-  for (const auto& [process_id, writer] : writers_) {
-    if (has_process_exited(writer.pidfd)) {
-      exited_ids.push_back(process_id);
-    }
-  }
-  for (const pid_t process_id : exited_ids) {
-    record_exit(process_id, process_id);
-  }
+  read_exits();
   return certain_cause_ || failure_time_ < time ? certain_cause_ : failure_cause_;
 }
 

@@ -177,7 +177,14 @@ void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_stat
       mask == get_signal_mask(SIGKILL) && read_oom_kill_count() != initial_oom_kill_count_;
   const bool may_be_hangup =
       mask == get_signal_mask(SIGHUP);  // At the end of a terminal's session.
-  if (is_early_signal && !may_be_oom_kill && !may_be_hangup && !has_terminated_) {
+  // No interface shows PR_SET_PDEATHSIG, which the option --die-with-parent sets. The first process
+  // of bwrap's namespace is an orphan as a rule, after it has reported its exit code to its parent.
+  const bool is_bwrap = std::string_view(orphan.name.data()) == "bwrap";
+  const bool may_be_parent_death =
+      is_bwrap && !orphan.is_namespace_init && mask == get_signal_mask(SIGKILL);
+  const bool is_reported = is_bwrap && orphan.is_namespace_init && !orphan.is_killed;
+  if (!has_terminated_ && (is_reported || (is_early_signal && !may_be_oom_kill && !may_be_hangup &&
+                                           !may_be_parent_death))) {
     return;
   }
   orphan.may_be_intended = signals.has_ended || is_early_signal ||

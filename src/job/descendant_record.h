@@ -24,6 +24,7 @@ struct DescendantRecord {
   bool may_have_had_children = true;  // That have exited since.
   bool is_detached = false;           // It is not in the session of the command.
   bool is_server = false;             // It is detached, and its session has a listening socket.
+  bool is_namespace_init = false;
 
   // The rest is for an orphan that has failed.
   Time end_time = kNever;

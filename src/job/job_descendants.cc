@@ -11,6 +11,7 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -18,7 +19,6 @@
 #include "base/file_descriptor.h"
 #include "os/mount_users.h"
 #include "os/process_stat.h"
-#include "os/process_status.h"
 
 namespace ramvol {
 namespace {
@@ -98,7 +98,8 @@ DescendantRecord describe_process(pid_t proc_id, const ProcessStatus& status,
   DescendantRecord record{.id = status.process_id,
                           .session_id = status.session_id,
                           .is_detached = status.session_id != sessions.initial_session_id &&
-                                         status.session_id != sessions.command_session_id};
+                                         status.session_id != sessions.command_session_id,
+                          .is_namespace_init = status.is_namespace_init};
   status.name.copy(record.name.data(), record.name.size() - 1);
   const std::string text = read_stat_file(fmt::format("/proc/{}", proc_id));
   const std::int64_t start_ticks = parse_stat_field(text, StatField::kStartTime).value_or(0);
@@ -180,6 +181,26 @@ DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions) {
       is_proc_of_own_namespace() ? read_process_status(id) : std::nullopt;
   return status ? describe_process(id, *status, sessions)
                 : describe_process(0, {.process_id = id, .session_id = getsid(id)}, sessions);
+}
+
+std::vector<ProcessStatus> list_container_scripts() {
+  std::vector<ProcessStatus> scripts;
+  std::map<pid_t, ProcessStatus> other_processes;
+  visit_descendants([&](const Descendant& process) {
+    const std::optional<ProcessStatus> status = read_process_status(process.id);
+    if (!status || !status->is_in_inner_namespace || status->is_zombie) {
+      return;
+    }
+    other_processes[process.id] = *status;
+    if (describe_process(process.id, *status, {}).may_have_had_children &&
+        !has_listening_socket(process, status->process_id)) {
+      for (auto node = other_processes.extract(process.id); node;
+           node = other_processes.extract(node.mapped().parent_id)) {
+        scripts.push_back(node.mapped());
+      }
+    }
+  });
+  return scripts;
 }
 
 // A process with a pending SIGSTOP cannot fork, so a pass that finds no new process is the last.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "job/descendant_record.h"
+#include "os/process_status.h"
 
 namespace ramvol {
 
@@ -45,6 +46,10 @@ struct JobSessions {
 std::vector<DescendantRecord> describe_descendants(const JobSessions& sessions);
 // `id` comes from waitid(), and has not been reaped.
 DescendantRecord describe_zombie(pid_t id, const JobSessions& sessions);
+
+// Returns the descendants in an inner PID namespace that have reaped a child and have no listening
+// socket, and their ancestors there. It can wait for a process that waits for a mount.
+std::vector<ProcessStatus> list_container_scripts();
 
 struct StoppedDescendants {
   std::vector<pid_t> signalled_ids;  // Parents precede their children.

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "job/job_identity.h"
 #include "net/boot_clock.h"
+#include "os/process_exit.h"
 #include "os/process_status.h"
 
 namespace ramvol {
@@ -51,6 +52,12 @@ Result<void> wait_for_step_writers(EventLoop& loop, const JobOutput& output, pid
           "directory={} stays mounted and is not published, because SIGKILL has ended "
           "pid={}, which had changed it; if the files are complete, repeat the command",
           output.directory, id);
+    }
+    if (const pid_t id = output.mount->get_writers().get_unwatched_writer_id(); id != 0) {
+      return make_error(ErrorCode::kSystem,
+                        "directory={} stays mounted and is not published, because pid={} had "
+                        "changed it, and {}, or, if the files are complete, repeat the command",
+                        output.directory, id, kPidfdLimitCause);
     }
     if (!cause && !activity.has_writable_files &&
         now - activity.last_change_time < get_quiet_period(activity, request_time, requester_pid)) {

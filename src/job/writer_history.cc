@@ -39,6 +39,7 @@ void WriterHistory::record_change(pid_t thread_id, Time earliest_time) {
   if ((!record_ancestry(thread_id, now) || session_id < 0) && !was_identified) {
     Interval& interval = unknown_writers_[thread_id];
     interval = {std::min(interval.start_time, earliest_time), now};
+    record_unknown_writer();
   }
 }
 
@@ -79,8 +80,10 @@ void WriterHistory::record_process(const ProcessStatus& process, Time now) {
   if (entry != step_processes_.end() && !has_process_exited(entry->second.pidfd)) {
     return;
   }
-  if (FileDescriptor pidfd = open_pidfd(process_id); pidfd.is_valid()) {
-    step_processes_[process_id] = {std::move(pidfd), process.is_namespace_init};
+  if (std::optional<FileDescriptor> pidfd = open_pidfd(process_id); !pidfd) {
+    unwatched_writer_id_ = process_id;
+  } else if (pidfd->is_valid()) {
+    step_processes_[process_id] = {std::move(*pidfd), process.is_namespace_init};
   }
 }
 
@@ -122,11 +125,18 @@ void WriterHistory::acknowledge_step_writers() {
   for (const pid_t id : list_step_writers()) {
     step_processes_.at(id).is_acknowledged = true;
   }
-  killed_writer_id_ = 0;
+  killed_writer_id_ = unwatched_writer_id_ = 0;
 }
 
 void WriterHistory::record_lost_changes(Time earliest_time) {
   lost_changes_ = {std::min(lost_changes_.start_time, earliest_time), read_boot_clock()};
+  record_unknown_writer();
+}
+
+void WriterHistory::record_unknown_writer() {
+  if (!tracks_steps_ && is_proc_of_own_namespace()) {
+    container_writers_.record_unknown_writer();
+  }
 }
 
 bool WriterHistory::has_change_by(const DescendantRecord& process) const {

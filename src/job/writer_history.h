@@ -38,9 +38,12 @@ class WriterHistory {
   [[nodiscard]] std::vector<pid_t> list_step_writers() const;
   // Returns a writer that was started after that call and that SIGKILL has ended, or 0.
   pid_t find_killed_writer_id();
+  // The same for a writer whose end cannot be known, because no descriptor was left for it.
+  [[nodiscard]] pid_t get_unwatched_writer_id() const { return unwatched_writer_id_; }
   // It is empty in a job with several steps.
   ContainerWriters& get_container_writers() { return container_writers_; }
-  // The user has been told of that writer, and to end those that run. So their kills count no more.
+  // The user has been told of those writers, and to end those that run. So their kills count no
+  // more.
   void acknowledge_step_writers();
 
  private:
@@ -58,6 +61,7 @@ class WriterHistory {
   // Returns false if the thread or one of its ancestors was reaped before it could be read.
   bool record_ancestry(pid_t thread_id, Time now);
   void record_process(const ProcessStatus& process, Time now);
+  void record_unknown_writer();
   void check_for_kill(pid_t process_id, pid_t thread_id);
   void erase_exited_step_processes();
 
@@ -75,6 +79,7 @@ class WriterHistory {
   absl::flat_hash_set<pid_t> initial_ids_;  // Of the processes before the steps.
   absl::flat_hash_map<pid_t, StepProcess> step_processes_;
   pid_t killed_writer_id_ = 0;
+  pid_t unwatched_writer_id_ = 0;
   std::size_t prune_count_ = 0;  // Of step_processes_.
 };
 

@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/perf_event.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <csignal>
 
 #include "os/process_stat.h"
@@ -32,9 +35,28 @@ std::optional<int> find_reaped_status(const FileDescriptor& pidfd) {
 
 }  // namespace
 
-FileDescriptor open_pidfd(pid_t process_id) {
-  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+// The kernel assigns the lowest free number.
+std::optional<FileDescriptor> open_pidfd(pid_t process_id) {
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  if (pidfd.is_valid() ? pidfd.get() >= sysconf(_SC_OPEN_MAX) / 4 * 3
+                       : errno == EMFILE || errno == ENFILE || errno == ENOMEM) {
+    return std::nullopt;
+  }
+  return pidfd;
 }
+
+std::unique_ptr<ExitStartEvent> ExitStartEvent::create(pid_t thread_id) {
+  perf_event_attr attributes{.type = PERF_TYPE_SOFTWARE,
+                             .size = sizeof(perf_event_attr),
+                             .config = PERF_COUNT_SW_DUMMY,
+                             .exclude_kernel = 1};
+  FileDescriptor event(static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id,
+                                                /*cpu=*/-1, /*group=*/-1, PERF_FLAG_FD_CLOEXEC)));
+  void* page = mmap(nullptr, getpagesize(), PROT_READ, MAP_SHARED, event.get(), 0);
+  return page != MAP_FAILED ? std::make_unique<ExitStartEvent>(std::move(event), page) : nullptr;
+}
+
+ExitStartEvent::~ExitStartEvent() { munmap(page_, getpagesize()); }
 
 bool has_process_exited(const FileDescriptor& pidfd) {
   pollfd descriptor{pidfd.get(), POLLIN};

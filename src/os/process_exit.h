@@ -3,12 +3,39 @@
 
 #include <sys/types.h>
 
+#include <memory>
+#include <optional>
+
 #include "base/file_descriptor.h"
 
 namespace ramvol {
 
-// The result is invalid if the process is gone. It becomes readable when the process exits.
-FileDescriptor open_pidfd(pid_t process_id);
+inline constexpr const char* kPidfdLimitCause =
+    "too few descriptors were left to watch it; raise the hard limit of RLIMIT_NOFILE";
+
+// The descriptor is invalid if the process is gone. It becomes readable when the process exits.
+// Returns nothing instead of taking one of the last quarter of RLIMIT_NOFILE.
+std::optional<FileDescriptor> open_pidfd(pid_t process_id);
+
+// Its descriptor reports EPOLLHUP when a thread begins to exit. For the first process of a PID
+// namespace that precedes the kills of the others, whereas its pidfd reports the exit after theirs.
+// It can also report the execve() of a setuid program, or of another thread.
+class ExitStartEvent {
+ public:
+  // Returns null without permission for perf_event_open(). Can wait for an execve() of the thread.
+  static std::unique_ptr<ExitStartEvent> create(pid_t thread_id);
+
+  ExitStartEvent(FileDescriptor event, void* page) : event_(std::move(event)), page_(page) {}
+  ExitStartEvent(const ExitStartEvent&) = delete;
+  ExitStartEvent& operator=(const ExitStartEvent&) = delete;
+  ~ExitStartEvent();
+
+  [[nodiscard]] int get_descriptor() const { return event_.get(); }
+
+ private:
+  FileDescriptor event_;
+  void* page_;  // An event without a mapping always reports EPOLLHUP.
+};
 
 bool has_process_exited(const FileDescriptor& pidfd);
 

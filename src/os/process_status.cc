@@ -63,6 +63,8 @@ std::optional<ProcessStatus> read_process_status(pid_t thread_id) {
                        .is_in_inner_namespace = process_ids.find('\t') != std::string_view::npos,
                        .is_namespace_init = process_ids == "1" || process_ids.ends_with("\t1"),
                        .is_killed = (parse_number("ShdPnd", 16) & get_signal_mask(SIGKILL)) != 0,
+                       .inner_id = static_cast<pid_t>(parse_status_number(
+                           process_ids.substr(process_ids.rfind('\t') + 1), 10)),
                        .parent_id = static_cast<pid_t>(parse_number("PPid", 10)),
                        .process_id = process_id,
                        .session_id = parse_namespaced_id(find_status_values(text, "NSsid")),

@@ -20,6 +20,7 @@ struct ProcessStatus {
   bool is_namespace_init = false;      // Its id is 1 in its own PID namespace.
   // SIGKILL was sent to the process. Any exit of a process leaves it pending in its other threads.
   bool is_killed = false;
+  pid_t inner_id = 0;   // In its own PID namespace.
   pid_t parent_id = 0;  // In the PID namespace of /proc.
   // These two are in the PID namespace of the caller, or 0 if they are outside it.
   pid_t process_id = 0;

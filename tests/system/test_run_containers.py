@@ -1,8 +1,12 @@
 """The end of a container kills its processes, which may be writing the job's output."""
 
+import contextlib
 import shlex
 import subprocess
+import sys
+from pathlib import Path
 
+import psutil
 import pytest
 
 from harness.files import get_kernel_version, requires_root
@@ -21,6 +25,7 @@ OPEN_WRITER = "(exec > $0/a; echo first; touch ready; exec sleep 600)"
 SLEEPING_WRITER = "(echo first > $0/a; touch ready; sleep 600; echo second > $0/b)"
 # A staged directory learns of a writer only after its change.
 UNTIL_NOTICED = f"{UNTIL_READY}; sleep 2"
+BWRAP = "bwrap --unshare-pid --die-with-parent --dev-bind / /"
 MESSAGE = "got SIGKILL when its container ended"
 
 
@@ -29,8 +34,8 @@ def cluster(start_cluster):
     return start_cluster(3, "3GiB")
 
 
-def format_container(script):
-    return f'unshare --pid --fork sh -c {shlex.quote(script)} "$0"'
+def format_container(script, runtime="unshare --pid --fork"):
+    return f'{runtime} sh -c {shlex.quote(script)} "$0"'
 
 
 def test_writer_that_ends_with_its_container_prevents_the_seal(cluster):
@@ -69,12 +74,26 @@ def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, e
 
 
 @requires_exit_info
-@mark_known_issue("an orphan in a container looks like a child of its first process",
-                  failure="assert (0, True) ==")
-def test_early_orphan_that_fails_before_its_container_ends_prevents_the_seal(cluster):
+@pytest.mark.parametrize("runtime", [
+    pytest.param(BWRAP, id="bwrap"),
+    # A shell that has started the tests in the background has left these signals ignored.
+    pytest.param(f"env --default-signal=INT,QUIT unshare --pid --fork {sys.executable} -c "
+                 "'import subprocess, sys; subprocess.run(sys.argv[1:])'", id="python"),
+    pytest.param("unshare --pid --fork", id="shell", marks=mark_known_issue(
+        "an orphan in a container looks like a child of the shell that is its first process",
+        failure="assert (0, True) ==")),
+])
+def test_early_orphan_that_fails_before_its_container_ends_prevents_the_seal(cluster, runtime):
     orphan = "(until test -e adopted; do sleep 0.1; done; echo first > $0/a; touch ready; exit 3)"
     script = f"({orphan} &); touch adopted; {UNTIL_NOTICED}"
-    Job(cluster, "seal", format_container(script)).assert_incomplete("in a container")
+    container = format_container(script, runtime)
+    Job(cluster, "seal", container).assert_incomplete("ended with exit_code=3 in a container")
+
+
+def test_command_may_handle_the_failure_of_its_container(cluster):
+    container = format_container("echo first > $0/a; sleep 1; exit 3", BWRAP)
+    for job in start_jobs(cluster, f"{container}; sleep 1", kinds=STRICT_KINDS):
+        job.assert_complete(b"first\n")
 
 
 @requires_exit_info
@@ -99,10 +118,86 @@ def test_container_may_end_other_processes(cluster, script):
 
 
 def test_command_under_an_init_may_end_with_the_kill_of_its_writer(cluster):
-    script = shlex.quote(f"{OPEN_WRITER} & {UNTIL_NOTICED}; kill -KILL $!; wait")
-    container = f'bwrap --unshare-pid --die-with-parent --dev-bind / / sh -c {script} "$0"'
+    container = format_container(f"{OPEN_WRITER} & {UNTIL_NOTICED}; kill -KILL $!; wait", BWRAP)
     for job in start_jobs(cluster, container, kinds=STRICT_KINDS):
         job.assert_complete(b"first\n")
+
+
+def has_exit_start_event(process):
+    """The helper thread that has mapped it must have ended."""
+    threads = Path(f"/proc/{process.pid}/task")
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return "perf_event" in Path(f"/proc/{process.pid}/maps").read_text() and all(
+            (thread / "comm").read_text() != "ramvol-inspect\n" for thread in threads.iterdir())
+
+
+@requires_exit_info
+@pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
+@pytest.mark.parametrize("ending", ["kill -KILL $!; wait", "true"], ids=["kill", "exit"])
+def test_paused_job_tells_a_kill_from_the_end_of_the_container(cluster, ending):
+    container = format_container(f"{OPEN_WRITER} & cat; {ending}")
+    job = Job(cluster, "staged", f"echo $$; {container}")
+    wait_until(lambda: has_exit_start_event(job.process), "the job watched the container")
+    with pause_processes([job.process]):
+        job.finish_command()
+    if ending == "true":
+        job.assert_incomplete(MESSAGE)
+    else:
+        job.assert_complete(b"first\n")
+
+
+@requires_exit_info
+@pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
+def test_script_whose_writer_was_unseen_and_that_ends_with_its_container_counts(cluster):
+    script = f"(cat fifo; mkdir $0/a; touch ready; sleep 600) & {UNTIL_READY}; cat"
+    job = Job(cluster, "staged", f"mkfifo fifo; echo $$; {format_container(script)}")
+    job.wait_for_message("\n")
+    with pause_processes([job.process]):
+        (job.local_directory / "fifo").write_text("")
+        wait_until((job.local_directory / "ready").exists, "the writer had been reaped")
+    wait_until(lambda: has_exit_start_event(job.process), "the job watched the container")
+    job.finish_command()
+    job.assert_incomplete(f"may have changed it, and {MESSAGE}")
+
+
+@pytest.mark.parametrize("wrapper", [
+    "bwrap --die-with-parent --dev-bind / /",
+    f"{BWRAP} --as-pid-1",
+    pytest.param("setpriv --pdeathsig KILL", marks=mark_known_issue(
+        "a parent-death signal looks like the command's own", failure="assert (0, True) ==")),
+], ids=["bwrap", "first-process", "setpriv"])
+def test_writer_that_the_exit_of_the_command_kills_prevents_the_seal(cluster, wrapper):
+    script = f"{format_container(OPEN_WRITER[1:-1], wrapper)} & {UNTIL_NOTICED}"
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_incomplete("exit_code=137")
+
+
+# The writers run until all have made their change, and then exit successfully.
+MANY_WRITERS = """until test $(ls $0 | wc -l) = 130; do sleep 0.1; done |
+    (exec 3<&0; for i in $(seq 130); do (: > $0/$i; cat <&3) & done; wait)"""
+
+
+def limit_descriptors(process_id):
+    psutil.Process(process_id).rlimit(psutil.RLIMIT_NOFILE, (160, 160))
+
+
+def test_publish_is_refused_once_after_a_writer_beyond_the_descriptor_limit(cluster):
+    with mount_private_directory(cluster, "--output", "artifact") as directory:
+        for process in psutil.process_iter(["cmdline"]):
+            if str(directory) in (process.info["cmdline"] or []):
+                limit_descriptors(process.pid)
+        subprocess.run(["sh", "-c", MANY_WRITERS, directory], check=True)
+        result = cluster.run("unmount", directory, "--publish", check=False)
+        assert result.returncode == 1 and b"RLIMIT_NOFILE" in result.stderr
+        cluster.run("unmount", directory, "--publish")
+
+
+def test_writer_beyond_the_descriptor_limit_prevents_the_seal(cluster):
+    job = Job(cluster, "seal", f"echo $$; cat; {format_container(MANY_WRITERS)}")
+    job.wait_for_message("\n")
+    limit_descriptors(job.process.pid)
+    job.finish_command()
+    job.assert_incomplete("raise the hard limit of RLIMIT_NOFILE")
 
 
 @requires_exit_info

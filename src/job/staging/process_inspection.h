@@ -14,16 +14,15 @@
 
 namespace ramvol {
 
-template <typename T>
-bool is_future_ready(const std::future<T>& future, Duration timeout = 0s) {
+template <typename Future>
+bool is_future_ready(const Future& future, Duration timeout = 0s) {
   return future.valid() && future.wait_for(timeout) == std::future_status::ready;
 }
 
-// Waits briefly for the result. The thread is never joined, so `inspect` must own its arguments. If
-// no thread can be started, the caller runs it.
+// Waits up to `max_wait` for the result. The thread is never joined, so `inspect` must own its
+// arguments. If no thread can be started, the caller runs it.
 template <typename Function>
-auto start_inspection(Function inspect) {
-  constexpr Duration kMaxWait = 100ms;
+auto start_inspection(Function inspect, Duration max_wait = 100ms) {
   const auto task = std::make_shared<std::packaged_task<decltype(inspect())()>>(std::move(inspect));
   auto future = task->get_future();
   const InheritedPriority priority;
@@ -35,7 +34,7 @@ auto start_inspection(Function inspect) {
   } else {
     (*task)();
   }
-  is_future_ready(future, kMaxWait);
+  is_future_ready(future, max_wait);
   return future;
 }
 

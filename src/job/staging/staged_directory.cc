@@ -108,8 +108,10 @@ Time StagedDirectory::poll() {
   watch_first_change();
   const TmpfsState state = update_limits();
   check_volume();
-  return is_monitor_watched_ && !volume_error_ ? compute_idle_poll_time(poll_time_, state)
-                                               : poll_time_ + kStagingPollInterval;
+  const bool is_searching = writers_.get_container_writers().search_scripts();
+  return is_monitor_watched_ && !volume_error_ && !is_searching
+             ? compute_idle_poll_time(poll_time_, state)
+             : poll_time_ + kStagingPollInterval;
 }
 
 // A short-lived writer can only be identified before it exits. One more read between two polls
