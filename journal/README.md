@@ -247,6 +247,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A repeated rotation revoked no token](bugs/repeated-rotation-revoked-nothing.md)
 - [A name gave `not_found` while an output replaced it](bugs/replaced-name-not-found.md)
 - [A pause of a client failed its request to the root](bugs/pause-failed-root-request.md)
+- [A pause of `run` cost a job its cache](bugs/pause-cost-the-cache.md)
 - [An import misread times with an exponent, and an export changed attribute names for bsdtar](bugs/pax-times-and-attribute-names.md)
 - [A read-only token's `volume delete` exited with 0](bugs/refused-deletion-reported-success.md)
 - [nbdkit ignored SIGTERM after a failed attach](bugs/nbdkit-ignored-sigterm.md)
@@ -337,6 +338,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The end of a container killed a writer, and its output was published (partly open)](bugs/container-killed-writer.md)
 - [More writers in containers went unnoticed, and a kill failed a complete job (partly open)](bugs/container-writers-unnoticed.md)
 - [A rename above a nested mount, and a cover in a chroot, went unnoticed](bugs/nested-rename-and-chroot-cover.md)
+- [A write beneath a nested mount, and a rename from another namespace, went unnoticed (partly open)](bugs/change-beneath-nested-mount.md)
 - [The audit log missed readers that attached through their node](bugs/audit-missed-node-attaches.md)
 - [The advice for nested mounts without root never worked](bugs/nested-mount-advice.md)
 - [A job replaced a publication that was later than its input](bugs/replace-lost-an-update.md)

@@ -11,6 +11,6 @@ An attempt that was sent before the pause keeps its deadline at the leader, and 
 
 **Result.** Of 160 real commands that were stopped for 12 s within their first 12 ms, 16 failed at the root before, and none afterwards. A job that already has a write attachment still loses that in such a pause.
 
-**Not changed.** `cluster init` and `cluster recover-root` still count a pause in their steps, and must then be repeated. A pause also still counts against `--cache-timeout`, so the job may start without its cache.
+**Not changed.** `cluster init` and `cluster recover-root` still count a pause in their steps, and must then be repeated. A pause also counted against `--cache-timeout`, until [a later fix](pause-cost-the-cache.md).
 
 **Test.** `PausedRootClient.*` pauses a creation and a deletion at each of their steps.

@@ -59,7 +59,7 @@ Result<void> MountTableWatcher::start_watching(EventLoop& loop, std::vector<Moun
 }
 
 // A path in one of mounts_ is an ancestor of a nested mount. A rename there raises no event of the
-// mount table, and no mount point there can be renamed.
+// mount table. The rename of a mount point there shows in its ctime, which MountedVolumes checks.
 Result<void> MountTableWatcher::watch_renames(EventLoop& loop) {
   std::vector<std::filesystem::path> paths;
   const auto add_path_and_ancestors = [&paths](std::filesystem::path path) {

@@ -216,8 +216,9 @@ Result<void> MountedVolumes::watch_mounts() {
     mounts.push_back(volume.mount_entry);
     if (volume.request.outer_directory.empty()) {
       directories.push_back(volume.request.directory);
-      volume.covered_modification_time = volume.request.directory->read_modification_time();
     }
+    RAMVOL_RETURN_IF_ERROR(
+        read_covered_time(volume).map([&](Duration time) { volume.covered_time = time; }));
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
   mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });
@@ -232,14 +233,30 @@ Result<void> MountedVolumes::check_visibility() {
   return combine_results(result, table_events_->resume_watching());
 }
 
-// The caller of a job may be in its directory, so only what the job makes final counts there.
-Result<void> MountedVolumes::check_covered_directories() const {
+// The caller of a job may be in its directory, so only what the job makes final counts there. Only
+// the writer of another mount can change a read-only outer volume.
+Result<Duration> MountedVolumes::read_covered_time(const Volume& volume) {
+  const MountRequest& request = volume.request;
+  if (request.outer_directory.empty()) {
+    return !request.is_job || (!volume.cache && request.seals_volume())
+               ? request.directory->read_modification_time()
+               : Duration();
+  }
+  const bool is_outer_writable = std::ranges::any_of(volumes_, [&](const Volume& outer) {
+    return outer.request.options.directory == request.outer_directory &&
+           !outer.request.is_read_only;
+  });
+  return is_outer_writable && !volume.cache && !request.is_read_only
+             ? NestedMount::read_covered_change_time(get_loop(), request.outer_directory,
+                                                     request.options.directory)
+             : Duration();
+}
+
+Result<void> MountedVolumes::check_covered_directories() {
   for (const Volume& volume : volumes_) {
-    const MountRequest& request = volume.request;
-    const bool is_checked = !request.is_job || (request.outer_directory.empty() && !volume.cache &&
-                                                request.seals_volume());
-    if (is_checked &&
-        request.directory->read_modification_time() != volume.covered_modification_time) {
+    const Result<Duration> time = read_covered_time(volume);
+    RAMVOL_RETURN_IF_ERROR(time);
+    if (*time != volume.covered_time) {
       return make_error(ErrorCode::kSystem,
                         "a process has changed directory={} beneath the mount, so its writes did "
                         "not reach the volume; enter the directory only after the mount",

@@ -68,8 +68,8 @@ class MountedVolumes {
   // received the writes to its paths.
   Result<void> check_visibility();
   // Fails if an entry was added to or removed from a directory beneath a mount, as a process does
-  // that had entered it before.
-  [[nodiscard]] Result<void> check_covered_directories() const;
+  // that had entered it before. It can run the loop.
+  Result<void> check_covered_directories();
   EventLoop& get_loop() { return stack_->get_loop(); }
 
  private:
@@ -91,9 +91,9 @@ class MountedVolumes {
     std::optional<JobCache> cache;
     std::optional<NamedOutput> output;
     MountEntry mount_entry;
-    Duration covered_modification_time{};  // Of request.directory, at watch_mounts().
-    bool is_local = false;                 // The attachment is a LocalVolume.
-    bool is_sealed = false;                // By this process.
+    Duration covered_time{};  // From read_covered_time(), at watch_mounts().
+    bool is_local = false;    // The attachment is a LocalVolume.
+    bool is_sealed = false;   // By this process.
     bool has_failed_job = false;
     bool has_started_release = false;
     std::optional<Result<void>> release_result;
@@ -115,6 +115,8 @@ class MountedVolumes {
   // Mounts each attached volume whose outer directory is mounted.
   Result<void> mount_attached_volumes();
   void handle_pending_signals();
+  // Returns the time of the last change beneath the mount, or 0 if such a change does not count.
+  Result<Duration> read_covered_time(const Volume& volume);
 
   // In volume_start.cc.
 

@@ -92,4 +92,25 @@ Result<MountEntry> NestedMount::bind_mount(EventLoop& loop, const MountEntry& mo
                     directory.string());
 }
 
+// A copy of the outer mount has no inner mounts.
+Result<Duration> NestedMount::read_covered_change_time(EventLoop& loop,
+                                                       const fs::path& outer_directory,
+                                                       const fs::path& directory) {
+  struct stat status{};
+  const FileResult<int> error = HelperThread::run_task(loop, {}, [&] {
+    const FileResult<ThreadDescriptor> mount = ThreadDescriptor::adopt(
+        open_tree(AT_FDCWD, outer_directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    if (!mount) {
+      return mount.error();
+    }
+    const fs::path path = directory.lexically_relative(outer_directory);
+    return fstatat(mount->get(), path.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ? 0 : errno;
+  });
+  if (!error || *error != 0) {
+    return make_error(ErrorCode::kSystem, "cannot inspect directory={} beneath its mount: {}",
+                      directory.string(), std::strerror(error ? *error : error.error()));
+  }
+  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+}
+
 }  // namespace ramvol

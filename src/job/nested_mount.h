@@ -31,6 +31,12 @@ class NestedMount {
                                        const std::filesystem::path& directory,
                                        const std::optional<JobUser>& owner);
 
+  // Returns the ctime of the directory that the mount on `directory` covers, which a change of its
+  // entries and its rename both set. Runs `loop` meanwhile.
+  static Result<Duration> read_covered_change_time(EventLoop& loop,
+                                                   const std::filesystem::path& outer_directory,
+                                                   const std::filesystem::path& directory);
+
  private:
   std::filesystem::path temporary_directory_;
 };

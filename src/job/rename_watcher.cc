@@ -129,7 +129,9 @@ void RenameWatcher::watch_mount_point(const MountDirectory& directory) {
   const std::string link = directory.get_descriptor_link();
   if (const std::optional<struct statx> status = read_cached_status(AT_FDCWD, link.c_str());
       status && !is_mount_root(*status)) {
-    add_watch(link, IN_MOVE_SELF);
+    if (const int watch_id = add_watch(link, IN_MOVE_SELF); watch_id >= 0) {
+      paths_by_watch_id_.emplace(watch_id, WatchedPath{directory.get_canonical_path()});
+    }
   } else {
     watch_parent(directory.get_canonical_path());
   }

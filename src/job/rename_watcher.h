@@ -60,7 +60,7 @@ class RenameWatcher {
  private:
   struct WatchedPath {
     std::filesystem::path path;
-    std::uint64_t inode_number = 0;  // 0 in one of the job's mounts, which this thread serves.
+    std::uint64_t inode_number = 0;  // 0 in or beneath one of the job's mounts.
     // A link can have other names, so its parent is watched, whose events name the entry.
     bool is_link = false;
     bool was_renamed = false;

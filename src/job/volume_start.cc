@@ -188,7 +188,7 @@ Result<void> MountedVolumes::add_volume(const std::function<bool()>& is_cancelle
 }
 
 // Neither the root's answer nor the attach is awaited beyond the timeout. A clone that the root
-// creates later ends by its ttl.
+// creates later ends by its ttl. A pause of this process shows as a late check, and does not count.
 Result<void> MountedVolumes::add_clone(const std::function<bool()>& is_cancelled) {
   const PendingVolume& pending = pending_volumes_.front();
   const CacheRequest request = *pending.volume.request.cache;
@@ -196,26 +196,40 @@ Result<void> MountedVolumes::add_clone(const std::function<bool()>& is_cancelled
     return add_volume(is_cancelled);
   }
   const CloneTimeouts& timeouts = request.timeouts;
-  const Time start_time = get_loop().get_time();
+  constexpr Duration kCheckInterval = 250ms;
+  Time start_time = get_loop().get_time();  // Postponed by each pause.
+  Time check_time = start_time;
+  Time pause_end_time = start_time;
   const bool follows_timeout = has_cache_timed_out_;
-  const Time total_deadline =
+  Time total_deadline =
       follows_timeout ? start_time : start_time + timeouts.total_timeout - cache_wait_time_;
   const Duration silence_timeout = timeouts.silence_timeout.value_or(timeouts.total_timeout);
   Time deadline = total_deadline;
   TimerQueue timers(get_loop());
   TimerId deadline_timer;
+  const auto exclude_pause = [&](Time now) {
+    if (const Duration delay = now - std::exchange(check_time, now) - kCheckInterval;
+        delay >= kCheckInterval) {
+      start_time += delay;
+      total_deadline += delay;
+      pause_end_time = now;
+    }
+  };
   const auto is_overdue = [&] {
     const Time now = get_loop().get_time();
+    exclude_pause(now);
     const Time silence_start_time =
         pending.attacher->is_awaiting_root()
-            ? std::max(start_time, stack_->get_root_client().get_contact_time())
+            ? std::max(pause_end_time, stack_->get_root_client().get_contact_time())
             : now;
     deadline = std::min(total_deadline, silence_start_time + silence_timeout);
-    timers.reschedule(deadline_timer, deadline - now, [this] { get_loop().request_poll(); });
+    timers.reschedule(deadline_timer, std::min(deadline - now, kCheckInterval),
+                      [this] { get_loop().request_poll(); });
     return now >= deadline;
   };
   const std::size_t volume_count = volumes_.size();
   Result<void> result = add_volume([&] { return is_cancelled() || is_overdue(); });
+  exclude_pause(get_loop().get_time());
   const Duration wait_time = get_loop().get_time() - start_time;
   cache_wait_time_ += wait_time;
   if (result && volumes_.size() == volume_count && !is_cancelled()) {

@@ -1,12 +1,16 @@
 """A cache never blocks a job, and a prefix selects only a version that the job can trust."""
 
+import contextlib
 import json
 import shutil
+import time
 
 import pytest
 
 from harness.files import requires_root
+from harness.processes import pause_processes
 from harness.programs import EXIT_CODES
+from harness.waiting import wait_until
 
 # The files of a limit, in both versions of cgroups.
 LIMIT_MEMORY = """mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
@@ -211,3 +215,17 @@ def test_prefix_selects_the_latest_version_whose_publisher_could_write_the_first
     assert restore_key(pull_request, "deps/pr-2,deps/x*,deps/main-*") == "deps/main-1"
     result, _ = run_script(pull_request, "deps/pr-2,dep*", "true")
     assert result.returncode == EXIT_CODES["permission_denied"]
+
+
+def test_pause_of_a_job_does_not_count_against_its_cache_timeout(cluster):
+    run_script(cluster, "main", "echo old > file")
+    directory = cluster.make_path("paused")
+    with contextlib.ExitStack() as job_pause:
+        with cluster.pause_daemons("node-0", "node-1", "node-2"):
+            job, log_path = cluster.spawn("run", "--cache-timeout", "4s", "--cache",
+                                          f"main:{directory}", "--", "cat", directory / "file")
+            wait_until(directory.exists, "the job was about to request its clone")
+            time.sleep(0.1)
+            job_pause.enter_context(pause_processes([job]))
+        time.sleep(4)
+    assert (job.wait(60), log_path.read_text()) == (0, "old\n")

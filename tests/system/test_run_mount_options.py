@@ -141,6 +141,24 @@ def test_job_fails_if_its_nested_mount_was_moved_and_restored(cluster, tmp_path,
     assert cluster.run_json("volume", "list", "artifact") == []
 
 
+@needs_root
+@pytest.mark.parametrize("option", ["--volume", "--cache", "--output"])
+@pytest.mark.parametrize("script", [
+    "mount --bind . ../root; echo text > ../root/a/out/file",
+    "umount a/out; mv a/out a/old; mv a/old a/out",
+], ids=["new-entry", "undone-rename"])
+def test_job_fails_after_a_change_beneath_its_nested_mount(cluster, tmp_path, option, script):
+    work = tmp_path / "work"
+    (tmp_path / "root").mkdir()
+    result = run_script(
+        cluster, work, f"unshare --mount sh -ec '{script}'",
+        option, f"work:{work}", "--output", f"artifact:{work}/a/out", check=False,
+    )
+    assert result.returncode == 1
+    assert b"beneath the mount" in result.stderr or b"moved" in result.stderr
+    assert cluster.run_json("volume", "list", "artifact") == []
+
+
 def can_resolve_from_cache(path):
     """RESOLVE_CACHED always fails on the overlay of a guest's root, and at times beside a mount."""
     sys_openat2, resolve_cached = 437, 0x20

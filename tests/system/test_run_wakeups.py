@@ -10,6 +10,8 @@ import psutil
 import pytest
 
 from harness.files import requires_root, requires_staging
+from harness.known_issues import mark_known_issue
+from harness.processes import pause_processes
 from harness.programs import RAMVOL, run_command
 from harness.waiting import wait_until
 
@@ -107,6 +109,20 @@ def test_job_fails_after_another_namespace_has_renamed_a_mount_point(
     wait_until(lambda: count_sleeps(watcher) > initial_count, "the watcher has woken")
     wait_for_sleeping_watcher(process)
     (tmp_path / "new").rename(tmp_path / renamed_name)
+    process.communicate(timeout=30)
+    assert process.returncode == 1 and "moved" in log_path.read_text()
+
+
+@pytest.mark.parametrize("mounted_name", ["other", pytest.param("job", marks=mark_known_issue(
+    "only the mount table shows the rename of another file system's mount point",
+    failure="process.returncode == 1"))])
+def test_paused_job_fails_after_another_namespace_has_undone_a_rename_of_its_mount_point(
+    start_cluster, tmp_path, mounted_name
+):
+    setup_script = f"mount --mkdir -t tmpfs none {tmp_path / mounted_name}"
+    process, log_path = start_job(start_cluster(3), tmp_path / "job", setup_script=setup_script)
+    with pause_processes([process]):
+        (tmp_path / "job").rename(tmp_path / "new").rename(tmp_path / "job")
     process.communicate(timeout=30)
     assert process.returncode == 1 and "moved" in log_path.read_text()
 

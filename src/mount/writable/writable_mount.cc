@@ -43,13 +43,16 @@ WritableMount::WritableMount(const MountContext& context, CacheTimeouts timeouts
 
 Result<void> WritableMount::load_metadata() {
   constexpr Duration kStallCheckInterval = 50ms;
+  constexpr Duration kMinPauseTime = 500ms;  // A pause of this process is no stall of the volume.
   const auto result = std::make_shared<std::optional<Result<void>>>();
   file_system->load_metadata([result](Result<void> value) { *result = std::move(value); });
   loop.request_poll();
   for (Time progress_time = loop.get_time(); !*result;) {
     const std::uint64_t read_count = file_system->get_channel().get_completed_read_count();
+    const Time wait_start_time = loop.get_time();
     loop.run_once(kStallCheckInterval);
-    if (file_system->get_channel().get_completed_read_count() != read_count) {
+    if (file_system->get_channel().get_completed_read_count() != read_count ||
+        loop.get_time() - wait_start_time >= kMinPauseTime) {
       progress_time = loop.get_time();
     } else if (!*result && options.check_load_stall) {
       RAMVOL_RETURN_IF_ERROR(options.check_load_stall(loop.get_time() - progress_time));
