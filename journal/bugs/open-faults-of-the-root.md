@@ -20,9 +20,9 @@ The test is `test_volume_survives_two_losses_during_a_swap`. `VoterSwap.ElectsNo
 |---|---|
 | A wrong `--force` | No fix exists. The old root and its grantors see what they would see if the other nodes had died |
 | New anchors replace every fenced grantor, and reach the old root | No node on that side has any memory of the recovery. The old root sees exactly what it sees after a reboot of those nodes. Only an operator's confirmation after each such reboot could tell the two apart, and names would be refused until then |
-| A pause that the old leader's clock did not count | Only a round to the grantors for each answer, lookups included, can close it. Attempt: answers waited for a grant from after their confirmation, with one round in flight for all of them. The known case passed. But in the simulator, 50 jobs on 10 nodes then cost the leader 1,770 reports instead of at most 250, which failed `BusyLeader.GetsAboutOneReportForEachNewReplica`, and a burst on 40 nodes took 42.7 messages per job instead of 35.3. A fleet has 31 grantors, and that leader's one thread already limits the rate of jobs. The case needs a partition during which the clocks of the old leader and its quorum stand still for a whole recovery. Undone |
+| A pause that the old leader's clock did not count | Only a round to the grantors for each answer, lookups included, can close it. Attempt: answers waited for a grant from after their confirmation, with one round in flight for all of them. The known case passed. But in the simulator, 50 jobs on 10 nodes then cost the leader 1,770 reports instead of at most 250, which failed `BusyLeader.GetsAboutOneReportForEachNewReplica`, and a burst on 40 nodes took 42.7 messages per job instead of 35.3. A fleet has 31 grantors, and that leader's one thread already limits the rate of jobs. The case needs a partition during which the clocks of the old leader and its quorum stand still for a whole recovery. Undone, and [later rebuilt and kept](uncounted-pause-of-the-old-root.md) |
 
-The tests are the two cases of `test_only_one_root_serves_names`.
+The test of the replaced grantors is `test_only_one_root_serves_names`.
 
 ## A revoked token on a node that the root cannot reach
 

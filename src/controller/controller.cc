@@ -176,6 +176,7 @@ void Controller::flush_changes(bool has_due_work) {
   }
   batch_start_time_ = kNever;
   store_.flush();
+  parts_->lease.advance_round();
 }
 
 // Each replica here costs as much as the root's part of ten jobs. A small cluster would fill

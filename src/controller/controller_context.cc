@@ -91,10 +91,11 @@ void ControllerContext::send_creation(const Volume& volume, const PlacedReplica&
 }
 
 void ControllerContext::respond(const RequestOrigin& origin, control::Response response) {
+  const bool needs_lease = origin.needs_lease && !is_refusal(response);
   // A later sequence may not commit, and the next leader would then allocate lower ids.
-  store.run_after_confirmation([this, origin, response = std::move(response),
-                                next_sequence = state.get_next_sequence()]() mutable {
-    if (origin.needs_lease && !holds_lease() && !is_refusal(response)) {
+  auto answer = [this, origin, needs_lease, response = std::move(response),
+                 next_sequence = state.get_next_sequence()]() mutable {
+    if (needs_lease && !holds_lease()) {
       mark_rare_branch("root.answer_without_lease");
       response.mutable_interrupted();
     }
@@ -106,7 +107,15 @@ void ControllerContext::respond(const RequestOrigin& origin, control::Response r
     *response.mutable_leader_clock() = fence.read_clock();
     response.mutable_leader_clock()->set_next_sequence(next_sequence);
     send_answer(origin, std::move(response));
-  });
+  };
+  if (!needs_lease) {
+    return store.run_after_confirmation(std::move(answer));
+  }
+  // The round runs beside the commit, since a recovery does not rely on the root's log.
+  store.run_after_confirmation(
+      [this, request_time = grant_waiter.request_round(), answer = std::move(answer)]() mutable {
+        grant_waiter.run_after_grants(request_time, std::move(answer));
+      });
 }
 
 void ControllerContext::send_answer(const RequestOrigin& origin, control::Response response) {

@@ -12,6 +12,7 @@
 #include "controller/command_sender.h"
 #include "controller/load_meter.h"
 #include "controller/overload_detector.h"
+#include "controller/recovery/grant_waiter.h"
 #include "controller/request_map.h"
 #include "controller/saturation_detector.h"
 #include "controller/state/cluster_state.h"
@@ -28,7 +29,8 @@ struct ControllerContext {
   void send_creation(const Volume& volume, const PlacedReplica& replica);
 
   // Answers a request once all changes so far have committed and the leadership is confirmed. If
-  // the origin needs the lease and that has lapsed by then, the client is told to try again.
+  // the origin needs the lease, the answer also waits for a round of grants. If the lease has
+  // lapsed by then, the client is told to try again.
   void respond(const RequestOrigin& origin, control::Response response);
   void respond_done(const RequestOrigin& origin, const Result<void>& result);
   // Answers a request at once. `response` must assert nothing about the records.
@@ -69,6 +71,7 @@ struct ControllerContext {
   AttemptFence fence{runtime};
   SpaceReclaimer reclaimer{runtime, state};
   RequestAuditor auditor{runtime, state};
+  GrantWaiter grant_waiter;
   OverloadDetector overload;
   SaturationDetector saturation;
   LoadMeter load{tuning.busy_answers_per_second};

@@ -16,6 +16,8 @@ namespace {
 // A selection visits every node, so this bounds its share of the leader's time to about 1%.
 constexpr Duration kSelectionDelayPerNode = 50us;
 constexpr std::size_t kMaxNamedGrantorCount = 5;  // In a message.
+// Then a round asks all grantors. It exceeds a round through a busy leader's relays.
+constexpr Duration kGrantHedgeDelay = 50ms;
 
 Incarnation get_incarnation(const control::Grantor& grantor) {
   return decode_record<Incarnation>(grantor.incarnation());
@@ -81,26 +83,94 @@ bool NameLease::has_announced_missed_key_change() const {
 }
 
 void NameLease::extend_lease() {
+  const Time request_time = get_quorum_value(&Grant::request_time);
   context_.lease_end_time =
-      std::max(context_.lease_end_time,
-               get_quorum_value(&Grant::request_time) + ControlTuning::kNameLeaseDuration);
+      std::max(context_.lease_end_time, request_time + ControlTuning::kNameLeaseDuration);
+  context_.grant_waiter.record_grants(request_time);
+}
+
+Time NameLease::allocate_request_time() {
+  return context_.grant_waiter.allocate_request_time(context_.runtime.get_time());
+}
+
+void NameLease::record_grant(Grant& grant, const control::LeaseGrant& message) {
+  const bool was_pending = grant.is_pending();
+  grant.request_time = std::max(grant.request_time, Time(Duration(message.request_time_ns())));
+  grant.version = message.grantor_set_version();
+  if (was_pending && !grant.is_pending()) {
+    grant.round_trip_time = context_.runtime.get_time() - grant.round_time;
+  }
+  extend_lease();
+}
+
+void NameLease::advance_round() {
+  GrantWaiter& waiter = context_.grant_waiter;
+  if (!context_.holds_lease()) {
+    waiter.release_all();
+  }
+  if (waiter.is_granted(round_time_)) {
+    context_.timers.cancel(hedge_timer_);
+  }
+  if (!waiter.needs_round()) {
+    return;
+  }
+  const bool is_new_round = waiter.is_granted(round_time_);
+  if (is_new_round) {
+    round_time_ = allocate_request_time();
+    hedge_timer_ =
+        context_.timers.schedule(kGrantHedgeDelay, [this] { context_.runtime.request_poll(); });
+  }
+  // The round needs half. With the spare ones, a grantor that has just become slow delays nothing.
+  const std::size_t half_count = (grants_.size() + 1) / 2;
+  const std::size_t grantor_count =
+      context_.timers.is_pending(hedge_timer_) ? half_count + 1 + half_count / 8 : grants_.size();
+  if (!send_round_requests(grantor_count) && is_new_round) {
+    expedite_grantors();
+  }
+}
+
+bool NameLease::send_round_requests(std::size_t grantor_count) {
+  const std::size_t asked_count =
+      std::ranges::count(grants_ | std::views::values, round_time_, &Grant::round_time);
+  if (asked_count >= grantor_count) {
+    return true;
+  }
+  std::vector<std::pair<Grant*, const Node*>> candidates;
+  for (auto& [incarnation, grant] : grants_) {
+    const Node* node = find_grantor(state_, incarnation);
+    if (node != nullptr && node->accepts_commands() && !grant.is_pending() &&
+        grant.round_time != round_time_) {
+      candidates.emplace_back(&grant, node);
+    }
+  }
+  std::ranges::stable_sort(candidates, {},
+                           [](const auto& candidate) { return candidate.first->round_trip_time; });
+  candidates.resize(std::min(candidates.size(), grantor_count - asked_count));
+  control::NodeCommand command;
+  command.mutable_request_lease()->set_request_time_ns(round_time_.time_since_epoch().count());
+  for (const auto& [grant, node] : candidates) {
+    grant->round_time = round_time_;
+    context_.streams.send_command(node->session_id, command);
+  }
+  return asked_count + candidates.size() == grantor_count;
 }
 
 void NameLease::handle_report(Node& node, const control::NodeReport& report, bool is_first_report,
                               control::NodeCommand& answer) {
+  const auto entry = grants_.find(node.incarnation);
   if (is_first_report) {
     node.grantor_set_version = node.registration.grantor_set_version();
+    if (entry != grants_.end()) {
+      entry->second.round_time = Time::min();
+    }
   }
-  const auto entry = grants_.find(node.incarnation);
   if (const control::LeaseGrant& grant = report.lease_grant(); grant.is_fenced()) {
     if (!node.record.is_fenced()) {
       mark_rare_branch("root.fenced_grantor");
       state_.update_node(node, [&] { node.record.set_is_fenced(true); });
     }
   } else if (report.has_lease_grant() && entry != grants_.end()) {
-    entry->second = {std::max(entry->second.request_time, Time(Duration(grant.request_time_ns()))),
-                     grant.grantor_set_version()};
-    extend_lease();
+    record_grant(entry->second, grant);
   }
   if (!is_first_report && !report.is_heartbeat()) {
     return;
@@ -115,7 +185,7 @@ void NameLease::handle_report(Node& node, const control::NodeReport& report, boo
   }
   if (is_grantor && report.is_heartbeat()) {
     control::LeaseRequest& request = *answer.mutable_lease_renewal();
-    request.set_request_time_ns(now.time_since_epoch().count());
+    request.set_request_time_ns(allocate_request_time().time_since_epoch().count());
     // The node has read its clock before `now`, so this end is not later than the true one.
     if (now < context_.lease_end_time) {
       request.set_lease_end_time_ns(report.node_time_ns() +
@@ -129,7 +199,7 @@ void NameLease::send_request(Node& node) {
   control::NodeCommand command;
   control::LeaseRequest& request = *command.mutable_request_lease();
   if (grants_.contains(node.incarnation)) {
-    request.set_request_time_ns(context_.runtime.get_time().time_since_epoch().count());
+    request.set_request_time_ns(allocate_request_time().time_since_epoch().count());
   }
   if (std::exchange(node.grantor_set_version, get_set().version()) < get_set().version()) {
     *request.mutable_grantor_set() = get_set();

@@ -490,8 +490,13 @@ TEST_P(BusyCreation, ReturnsWithThreeReplicasAndSuspectsOnlyAVeryLateNode) {
 TEST_F(BusyLeader, GetsAboutOneReportForEachNewReplica) {
   constexpr int kJobCount = 50;
   int report_count = 0;
+  int grant_count = 0;
+  int answer_count = 0;
   filter_control_messages([&](const Host&, const Host&, const control::Envelope& envelope) {
-    report_count += envelope.has_report() && !envelope.report().is_heartbeat() ? 1 : 0;
+    answer_count += envelope.has_response() && envelope.has_leader_status() ? 1 : 0;
+    if (envelope.has_report() && !envelope.report().is_heartbeat()) {
+      ++(envelope.report().has_lease_grant() ? grant_count : report_count);
+    }
     return FrameAction::kDeliver;
   });
 
@@ -504,6 +509,7 @@ TEST_F(BusyLeader, GetsAboutOneReportForEachNewReplica) {
   network.set_frame_filter({});
   // One more comes with the deletion's request. A leader that is not busy gets over 7 for each job.
   EXPECT_LE(report_count, kJobCount * 5);
+  EXPECT_LE(grant_count, answer_count * 6);  // A round asks 6 of the 10 grantors.
   EXPECT_TRUE(wait_until_settled(0s));
 }
 

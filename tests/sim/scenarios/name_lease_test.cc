@@ -89,7 +89,7 @@ TEST_F(RootLease, IsOutwaitedByARecoveryBeforeItServesNames) {
   });
   const auto recovery = cluster.get_operator_client().call_root(&RootClient::recover_root);
   ASSERT_TRUE(cluster.wait_until([&] { return is_fenced; }, 20s));
-  ASSERT_OK(find_at_old_root("known"));
+  const SimulatedTime fence_time = cluster.get_time();
   // The new root would otherwise wait for the silent voters, which takes longer than the lease.
   ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_leader(get_root_volume_id(2)); }));
   cluster.advance_time(500ms);
@@ -102,6 +102,8 @@ TEST_F(RootLease, IsOutwaitedByARecoveryBeforeItServesNames) {
 
   ASSERT_TRUE(cluster.poll_until([&] { return !get_status().is_awaiting_inventories(); }, 10s));
 
+  // A leader of release 0.4.0 has no rounds, and would serve for that long.
+  EXPECT_GT(cluster.get_time() - fence_time, ControlTuning::kNameLeaseDuration);
   EXPECT_ERROR(find_at_old_root("known"), ErrorCode::kNoQuorum);
 }
 
@@ -191,8 +193,8 @@ TEST_F(RootLease, DISABLED_IsNotRegainedThroughTheReplacementOfAllFencedGrantors
   EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
-// This is a known issue: the leader cannot see that its lease has ended.
-TEST_F(RootLease, DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
+// The leader cannot see that its lease has ended.
+TEST_F(RootLease, EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
   const Nodes old_nodes = list_nodes(0, 5);
   separate_nodes(old_nodes);
   for (SimulatedNode* node : old_nodes) {
@@ -203,6 +205,33 @@ TEST_F(RootLease, DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount) {
   std::ranges::for_each(old_nodes, &SimulatedNode::resume_host);
 
   EXPECT_ERROR(find_at_old_root("new"), ErrorCode::kNoQuorum);
+}
+
+TEST_F(RootLease, DelaysNoAnswerForOneSilentGrantor) {
+  for (SimulatedNode* node : list_nodes(5, 11)) {
+    node->pause_host();
+    const SimulatedTime start_time = cluster.get_time();
+
+    EXPECT_ERROR(call_root(&RootClient::find_volume, "new"), ErrorCode::kNotFound);
+
+    EXPECT_LT(cluster.get_time() - start_time, 20ms);
+    node->resume_host();
+    cluster.advance_time(10ms);
+  }
+}
+
+TEST_F(RootLease, AsksTheOtherGrantorsIfSeveralAreSilent) {
+  for (const std::size_t first_index : {3, 6}) {
+    const Nodes nodes = list_nodes(first_index, first_index + 5);
+    std::ranges::for_each(nodes, [](SimulatedNode* node) { node->pause_host(); });
+    const SimulatedTime start_time = cluster.get_time();
+
+    EXPECT_ERROR(call_root(&RootClient::find_volume, "new"), ErrorCode::kNotFound);
+
+    EXPECT_LT(cluster.get_time() - start_time, 200ms);
+    std::ranges::for_each(nodes, &SimulatedNode::resume_host);
+    cluster.advance_time(10ms);
+  }
 }
 
 class RecoveryBehindPartition : public RootLease {
@@ -321,10 +350,10 @@ TEST_F(RootLease, OfARecoveredRootDoesNotCountTheNodesThatWereLostBeforeIt) {
   EXPECT_ERROR(call_root(&RootClient::find_volume, "known"), ErrorCode::kNoQuorum);
 }
 
-TEST_F(RootLease, PassesToTheNextLeaderWithoutANewGrant) {
+TEST_F(RootLease, IsConfirmedForTheNextLeaderByOneRound) {
   ASSERT_OK(create_files_volume({"known", {kMiB}}));
   filter_control_messages([](const Host&, const Host&, const control::Envelope& envelope) {
-    return envelope.report().has_lease_grant() ? FrameAction::kDrop : FrameAction::kDeliver;
+    return envelope.command().has_lease_renewal() ? FrameAction::kDrop : FrameAction::kDeliver;
   });
 
   cluster.get_leader(get_root_id()).kill_anchor(AnchorLoss::kPowerLoss);
