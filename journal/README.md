@@ -343,6 +343,12 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [The advice for nested mounts without root never worked](bugs/nested-mount-advice.md)
 - [A job replaced a publication that was later than its input](bugs/replace-lost-an-update.md)
 - [`volume verify` skipped the layers of a clone](bugs/verify-skipped-layers.md)
+- [An old root served names after a pause that its clock had not counted](bugs/uncounted-pause-of-the-old-root.md)
+- [The retry of an operator's command undid a later one](bugs/retried-command-undid-a-later-one.md)
+- [The ttl deleted a lost clone whose layer was on silent nodes](bugs/ttl-deleted-a-clone-with-a-silent-layer.md)
+- [A pause of the client failed `cluster init`](bugs/pause-failed-cluster-init.md)
+- [`volume verify` blamed the replicas of a replaced volume](bugs/verify-blamed-deleted-replicas.md)
+- [A burst of creations failed late while too few nodes were up](bugs/burst-of-creations-failed-late.md)
 - [A retried update undid a later one](bugs/retried-update-undid-a-later-one.md)
 - [`used_bytes` counted deleted files after a seal](bugs/seal-counted-deleted-files.md)
 - [A public monitor named a volume in a reason](bugs/monitor-named-a-volume.md)

@@ -10,6 +10,6 @@ Since [a caller's pause no longer counts](pause-failed-root-request.md), it coul
 **Fix.** Each update stores a number from the cluster's sequence, and a retry carries that sequence from before its first attempt. A retry that would change a volume which was updated since then gets `unknown_outcome`.
 A pause again counts against each change whose retry not every root recognizes.
 
-**Still open.** Within one call's timeout, the retry of a drain, of an upgrade or of a tenant's update can undo a concurrent one. A simulated drain shows it, as an expected failure.
+The retries of drains, upgrades and tenants have [their own fix](retried-command-undid-a-later-one.md).
 
 **Test.** `DelayedRequest.ARetryDoesNotRestoreATtl`, and the two tests after it.

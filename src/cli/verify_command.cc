@@ -142,7 +142,8 @@ Result<void> verify_route(const CommandContext& context, ClusterClient& client,
     verdict = combine_verdicts(verdict, verify_layers(context, client, route, report["layers"]));
   }
   report["consistent"] = verdict.has_value();
-  if (context.is_json) {
+  // After kNotFound, the report is that of the volume's replacement, if it has one.
+  if (context.is_json && (verdict || verdict.error().code != ErrorCode::kNotFound)) {
     print_json(report);
   }
   return verdict;

@@ -77,6 +77,9 @@ class Verification : public std::enable_shared_from_this<Verification> {
                 report->corrupt_page_count};
     }
     has_missed_ |= report && report->state == VerifyReport::State::kMissed;
+    // The next entry finds out whether only this replica is gone, or the whole volume.
+    const Result<Reply> verdict = check_verdict(channel->get_route(), reply);
+    has_missed_ |= !verdict && verdict.error().code == ErrorCode::kNotFound;
     if (--pending_count_ > 0) {
       return;
     }

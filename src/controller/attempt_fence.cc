@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/fair_request_queue.h"
+
 namespace ramvol {
 namespace {
 
@@ -34,12 +36,18 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
   std::shared_ptr<Operation>& operation = operations_[key];
   if (!operation) {
     operation = std::make_shared<Operation>();
+    // The deadline is at most timeout_ns after the attempt's departure.
+    const Time call_time = std::min(deadline, now + 1h) -
+                           std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h) -
+                           get_call_age(request);
+    operation->may_have_started = attempt.number() > 1 && call_time < start_time_;
     check_times_.emplace_back(now + 2 * kOperationRetentionMargin, key);
   }
   if (attempt.number() <= operation->latest_number) {
     return std::nullopt;
   }
-  *operation = {attempt.number(), now + time_left + kOperationRetentionMargin};
+  operation->latest_number = attempt.number();
+  operation->expiry_time = now + time_left + kOperationRetentionMargin;
   request.set_timeout_ns(std::min(request.timeout_ns(), time_left.count()));
   return Admission{attempt.number(), operation, deadline};
 }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/runtime.h"
 #include "control/encoding.h"
@@ -18,16 +19,23 @@ class AttemptFence {
   struct Operation {
     std::uint32_t latest_number = 0;
     Time expiry_time{};
+    // An attempt has started in this leadership, or may have started in an earlier one.
+    bool may_have_started = false;
   };
 
   // An attempt that has arrived in time. It may wait in a queue before it starts.
   struct Admission {
     std::uint32_t number = 0;
-    std::shared_ptr<const Operation> operation;  // Null for a request without an Attempt.
+    std::shared_ptr<Operation> operation;  // Null for a request without an Attempt.
     Time deadline = kNever;
 
     [[nodiscard]] bool is_superseded() const {
       return operation && number < operation->latest_number;
+    }
+
+    // Returns whether an earlier attempt may have started.
+    [[nodiscard]] bool record_start() const {
+      return operation && std::exchange(operation->may_have_started, true);
     }
   };
 
@@ -48,6 +56,7 @@ class AttemptFence {
 
   Runtime& runtime_;
   std::uint64_t leadership_nonce_;
+  Time start_time_ = runtime_.get_time();
   absl::flat_hash_map<OperationKey, std::shared_ptr<Operation>> operations_;
   std::deque<std::pair<Time, OperationKey>> check_times_;  // One for each operation.
 };

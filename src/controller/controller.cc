@@ -19,6 +19,7 @@
 #include "controller/catalog/volume_lifetime.h"
 #include "controller/membership/replica_reports.h"
 #include "controller/membership/volume_refresh.h"
+#include "controller/repeated_change.h"
 #include "wire/temporary_marker.h"
 
 namespace ramvol {
@@ -26,6 +27,21 @@ namespace {
 
 Duration get_timeout(const control::Request& request) {
   return std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h);
+}
+
+// A creation waits only once for missing nodes, although it may first have waited at its gateway,
+// behind other creations that needed them.
+Duration get_remaining_timeout(const Membership& membership, const control::Request& request) {
+  const bool is_creation =
+      request.has_create_volume() || request.has_clone_volume() || request.has_create_output();
+  const Duration wait_time =
+      is_creation ? std::min(get_call_age(request), membership.get_shortage_time()) : 0s;
+  if (wait_time == 0s) {
+    return get_timeout(request);
+  }
+  return std::clamp<Duration>(
+      ControlTuning::kMaxCreationTime + ControlTuning::kResponseMargin - wait_time, 0s,
+      get_timeout(request));
 }
 
 // Even a known name is unsafe after a recovery: a deleted volume with that name may report first.
@@ -407,7 +423,7 @@ bool Controller::should_defer_attempt(const RequestQueue::Entry& entry) const {
 
 void Controller::start_attempt(const RequestQueue::Entry& entry) {
   if (may_start_attempt(entry)) {
-    start_request(entry.origin, entry.request);
+    start_request(entry.origin, entry.request, /*is_repeated=*/entry.admission.record_start());
   } else if (should_defer_attempt(entry)) {
     defer_attempt(entry.origin);
   } else {
@@ -415,15 +431,21 @@ void Controller::start_attempt(const RequestQueue::Entry& entry) {
   }
 }
 
-void Controller::start_request(const RequestOrigin& origin, const control::Request& request) {
+void Controller::start_request(const RequestOrigin& origin, const control::Request& request,
+                               bool is_repeated) {
   const Claims& claims = context_.get_principal(origin).claims;
   const Result<void> authorization = authorize_request(state_, claims, request);
   context_.auditor.start_request(origin, request, /*is_refused=*/!authorization);
   if (!authorization) {
     return context_.respond_done(origin, authorization);
   }
+  if (is_repeated) {
+    if (const Result<void> check = check_repeated_change(state_, request); !check) {
+      return context_.respond_done(origin, check);
+    }
+  }
   Parts& parts = *parts_;
-  const Duration timeout = get_timeout(request);
+  const Duration timeout = get_remaining_timeout(parts.membership, request);
   const TenantId tenant_id{request.tenant_id()};
   switch (request.body_case()) {
     case control::Request::kLocateVolumeId:

@@ -93,7 +93,9 @@ class Controller {
   [[nodiscard]] bool may_start_attempt(const RequestQueue::Entry& entry);
   [[nodiscard]] bool should_defer_attempt(const RequestQueue::Entry& entry) const;
   void start_attempt(const RequestQueue::Entry& entry);
-  void start_request(const RequestOrigin& origin, const control::Request& request);
+  // `is_repeated`: an earlier attempt may have started.
+  void start_request(const RequestOrigin& origin, const control::Request& request,
+                     bool is_repeated);
 
   Result<Volume*> find_active_volume(const QualifiedName& name);
   Result<Volume*> find_active_volume(VolumeId volume_id);

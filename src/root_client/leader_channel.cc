@@ -161,6 +161,11 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
   request.set_call_age_ns((operation.send_time - operation.start_time).count());
   if (operation.unresolved_count == 0) {
     operation.first_sequence = leader_clock_ ? leader_clock_->next_sequence() : 0;
+    // The earlier attempts have had no effect, so the leader must not take this one for a retry.
+    if (!may_retry_late(request)) {
+      operation.random_id.reset();
+      operation.resolved_count = operation.attempt_count;
+    }
   } else if (operation.first_sequence != 0) {
     mark_as_retry(request, operation.first_sequence);
   }
@@ -172,7 +177,7 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
     }
     control::Attempt& attempt = *request.mutable_attempt();
     attempt.set_operation_id(*operation.random_id);
-    attempt.set_number(operation.attempt_count);
+    attempt.set_number(operation.attempt_count - operation.resolved_count);
     // The clock was read before leader_answer_time_, so this deadline is not later than the call's.
     *attempt.mutable_deadline() = *leader_clock_;
     attempt.mutable_deadline()->set_time_ns(

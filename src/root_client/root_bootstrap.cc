@@ -45,7 +45,19 @@ RootBootstrap::RootBootstrap(Runtime& runtime, LeaderChannel& channel, Duration 
       channel_(channel),
       step_timeout_(step_timeout),
       callback_(std::move(callback)),
-      timers_(runtime) {}
+      timers_(runtime) {
+  schedule_clock_step();
+}
+
+Duration RootBootstrap::get_running_time() {
+  clock_.advance(runtime_.get_time());
+  return clock_.get_elapsed();
+}
+
+void RootBootstrap::schedule_clock_step() {
+  clock_.advance(runtime_.get_time());
+  timers_.schedule(ControlTuning::kProgressInterval, [this] { schedule_clock_step(); });
+}
 
 void RootBootstrap::init_cluster(const std::vector<Address>& addresses, std::uint32_t cell_size,
                                  std::uint32_t max_feature_level) {
@@ -76,7 +88,7 @@ void RootBootstrap::recover_root(bool is_forced) {
 void RootBootstrap::probe_nodes(std::vector<Address> addresses, Duration timeout, Step next_step) {
   probed_addresses_.insert(addresses.begin(), addresses.end());
   probe_queue_ = std::move(addresses);
-  step_deadline_ = runtime_.get_time() + timeout;
+  step_deadline_ = get_running_time() + timeout;
   next_step_ = next_step;
   timers_.schedule(0s, [this] { start_probes(); });
 }
@@ -97,7 +109,7 @@ void RootBootstrap::send_probe(const Address& address) {
   *request.mutable_probe()->mutable_view() = published_view_;
   request.mutable_probe()->set_is_recovery_survey(published_view_.epoch() == 0);
   const Duration timeout =
-      std::max(step_deadline_ - runtime_.get_time(), ControlTuning::kRecoverySurveyTimeout / 2);
+      std::max(step_deadline_ - get_running_time(), ControlTuning::kRecoverySurveyTimeout / 2);
   channel_.get_rpc_channel().send_request(
       {address}, std::move(request), timeout, [this, address](const RpcResult& result) {
         if (result && result->has_probe()) {
@@ -112,7 +124,7 @@ void RootBootstrap::send_probe(const Address& address) {
           }
         } else if (!result && result.error() == RpcFailure::kUnauthenticated) {
           is_unauthenticated_ = true;
-        } else if (runtime_.get_time() < step_deadline_) {
+        } else if (get_running_time() < step_deadline_) {
           timers_.schedule(ControlTuning::kBootstrapRetryDelay,
                            [this, address] { send_probe(address); });
           return;
@@ -237,13 +249,13 @@ void RootBootstrap::make_plan(const std::string& cluster_id, std::uint64_t epoch
       plan_.add_addresses(node.address());
     }
   }
-  step_deadline_ = runtime_.get_time() + step_timeout_;
+  step_deadline_ = get_running_time() + step_timeout_;
   request_claim(0);
 }
 
 void RootBootstrap::request_claim(int address_index) {
   if (address_index == plan_.addresses_size()) {
-    wait_deadline_ = runtime_.get_time() + step_timeout_ + 2 * ControlTuning().dead_timeout;
+    wait_deadline_ = get_running_time() + step_timeout_ + 2 * ControlTuning().dead_timeout;
     publish_view(plan_.view(), plan_.view().epoch() == 1 ? &RootBootstrap::start_waiting
                                                          : &RootBootstrap::wait_for_inventories);
     return;
@@ -260,13 +272,13 @@ void RootBootstrap::request_claim(int address_index) {
   }
   channel_.get_rpc_channel().send_request(
       {decode_record<Address>(plan_.addresses(address_index))}, std::move(request),
-      step_deadline_ - runtime_.get_time(),
+      step_deadline_ - get_running_time(),
       [=, this](const RpcResult& result) { handle_claim_result(address_index, result); });
 }
 
 void RootBootstrap::handle_claim_result(int address_index, const RpcResult& result) {
   const auto address = decode_record<Address>(plan_.addresses(address_index));
-  if (!result && runtime_.get_time() < step_deadline_) {
+  if (!result && get_running_time() < step_deadline_) {
     timers_.schedule(ControlTuning::kBootstrapRetryDelay,
                      [=, this] { request_claim(address_index); });
   } else if (!result) {
@@ -303,7 +315,7 @@ void RootBootstrap::wait_for_inventories() {
         if (response && !response->status().is_awaiting_inventories()) {
           // The new root may have rejected a node that the previous one had removed.
           publish_view(plan_.view(), &RootBootstrap::start_waiting);
-        } else if (runtime_.get_time() < wait_deadline_) {
+        } else if (get_running_time() < wait_deadline_) {
           timers_.schedule(ControlTuning::kProgressInterval, [this] { wait_for_inventories(); });
         } else {
           fail({ErrorCode::kUnknownOutcome, "the root group was created, but " +
@@ -314,7 +326,7 @@ void RootBootstrap::wait_for_inventories() {
 }
 
 void RootBootstrap::start_waiting() {
-  step_deadline_ = runtime_.get_time() + step_timeout_;
+  step_deadline_ = get_running_time() + step_timeout_;
   wait_for_nodes();
 }
 
@@ -336,8 +348,8 @@ void RootBootstrap::wait_for_nodes() {
           }
         }
         if (missing_addresses.empty()) {
-          callback_(published_view_);
-        } else if (runtime_.get_time() < step_deadline_) {
+          finish_run(published_view_);
+        } else if (get_running_time() < step_deadline_) {
           timers_.schedule(ControlTuning::kBootstrapRetryDelay, [this] { wait_for_nodes(); });
         } else {
           fail({ErrorCode::kUnknownOutcome,
@@ -349,6 +361,11 @@ void RootBootstrap::wait_for_nodes() {
       });
 }
 
-void RootBootstrap::fail(Error error) { callback_(tl::unexpected(std::move(error))); }
+void RootBootstrap::fail(Error error) { finish_run(tl::unexpected(std::move(error))); }
+
+void RootBootstrap::finish_run(Result<control::ClusterView> result) {
+  timers_.cancel_all();
+  callback_(std::move(result));
+}
 
 }  // namespace ramvol

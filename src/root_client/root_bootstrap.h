@@ -12,6 +12,7 @@
 #include <set>
 #include <vector>
 
+#include "control/control_tuning.h"
 #include "root_client/leader_channel.h"
 #include "root_client/recovery_quorum.h"
 
@@ -49,14 +50,19 @@ class RootBootstrap {
   void start_waiting();
   void wait_for_nodes();
   void fail(Error error);
+  void finish_run(Result<control::ClusterView> result);
+  // Leaves out the pauses of this process, in which no node can be heard.
+  Duration get_running_time();
+  void schedule_clock_step();
 
   Runtime& runtime_;
   LeaderChannel& channel_;
   Duration step_timeout_;
   Callback<control::ClusterView> callback_;
   TimerQueue timers_;
-  Time step_deadline_{};
-  Time wait_deadline_{};  // For the inventories.
+  RunningClock clock_{2 * ControlTuning::kProgressInterval};
+  Duration step_deadline_{};  // Both in running time.
+  Duration wait_deadline_{};  // For the inventories.
 
   std::vector<Address> probe_queue_;
   std::size_t active_probe_count_ = 0;

@@ -80,14 +80,10 @@ def test_corrupt_uncommitted_entry():
     run_disabled_test("sim_test", "GroupTest.DISABLED_ServesAfterACorruptEntryOfAnEarlierDaemon")
 
 
-@pytest.mark.parametrize("test_name", [
-    "RootLease.DISABLED_IsNotRegainedThroughTheReplacementOfAllFencedGrantors",
-    "RootLease.DISABLED_EndsDuringAPauseThatTheLeadersClockDoesNotCount",
-], ids=["replaced-grantors", "stopped-clock"])
 @mark_known_issue("two root groups can serve names if an assumption of the lease fails",
                   failure=GOOGLETEST_FAILURE)
-def test_only_one_root_serves_names(test_name):
-    run_disabled_test("sim_test", test_name)
+def test_only_one_root_serves_names():
+    run_disabled_test("sim_test", "RootLease.DISABLED_*")
 
 
 @mark_known_issue("a tenant with few volumes gets less than an equal part of a full link",
@@ -107,13 +103,7 @@ def test_isolated_node_refuses_a_revoked_token():
     run_disabled_test("sim_test", "Tokens.DISABLED_AreRevokedOnANodeThatOnlyClientsReach")
 
 
-@mark_known_issue("a creation that waits for nodes keeps its credit at the gateway",
-                  failure="is_ready")
-def test_unplaceable_creations_behind_a_gateway():
-    run_disabled_test("sim_test", "RootOverloadTest.DISABLED_*")
-
-
-@mark_known_issue("the retry of a drain undoes a concurrent cancellation",
-                  failure="the node drains again")
-def test_retry_of_a_drain_after_its_cancellation():
-    run_disabled_test("sim_test", "*.DISABLED_ARetryDoesNotRepeatACancelledDrain/0")
+@pytest.mark.long_fault
+@mark_known_issue("an overloaded root leader delays or fails new jobs", failure=GOOGLETEST_FAILURE)
+def test_jobs_beside_a_failover_of_an_overloaded_root():
+    run_disabled_test("sim_test", "RootOverload.DISABLED_*")

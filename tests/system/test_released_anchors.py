@@ -1,10 +1,15 @@
 """The anchors of earlier releases, which an upgrade does not replace."""
 
+import os
+import subprocess
+import sys
 import time
 
 import pytest
 
 from harness import namespace_cluster
+from harness.front_ends import mount_volume
+from harness.known_issues import mark_known_issue
 from harness.processes import is_alive, pause_processes
 from harness.programs import RAMVOLD, assert_error
 from harness.releases import (
@@ -15,6 +20,17 @@ from test_node_cache import SealedTree
 from test_released_upgrade import finalize_upgrade, upgrade_daemons
 
 pytestmark = requires_releases
+
+# Stops a process for 50 us at a time, as a preemption would. 29 is PR_SET_TIMERSLACK.
+PAUSE_SCRIPT = """import ctypes, os, signal, sys, time
+ctypes.CDLL(None).prctl(29, 1)
+os.nice(-20)
+descriptor = os.pidfd_open(int(sys.argv[1]))
+while True:
+    time.sleep(150e-6)
+    signal.pidfd_send_signal(descriptor, signal.SIGSTOP)
+    time.sleep(50e-6)
+    signal.pidfd_send_signal(descriptor, signal.SIGCONT)"""
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
@@ -29,6 +45,37 @@ def test_daemon_under_an_old_anchor_has_one_thread(start_cluster, release, monke
 
     tree.wait_for_client_bytes(tree.total_bytes)
     assert {cluster.get_daemon(name).num_threads() for name in cluster.anchors} == {1}
+
+
+@mark_known_issue("an anchor of 0.4.0 can abort while a daemon with several threads exits",
+                  failure="the anchor has ended")
+def test_old_anchor_outlives_its_old_daemon(start_cluster, is_full_size, monkeypatch):
+    """An upgrade ends that daemon once. The race takes microseconds, so this ends it for 60 s."""
+    if not is_full_size:
+        pytest.skip("needs --full-size")
+    monkeypatch.setattr(
+        namespace_cluster, "RAMVOL_ANCHOR", get_released_program("0.4.0", "ramvol-anchor")
+    )
+    cluster = start_cluster(5, "256MiB", uses_namespaces=True)
+    cluster.create_volume("fixture", size="32MiB")
+    with mount_volume(cluster, "fixture") as writer:
+        (writer.path / "file").write_bytes(os.urandom(64 << 10))
+    cluster.run("volume", "seal", "fixture")
+    node_name = min(set(cluster.hosts) - set(cluster.get_replica_nodes("fixture")))
+    anchor = cluster.anchors[node_name]
+    anchor.cpu_affinity([min(os.sched_getaffinity(0))])  # Its next daemons share that CPU.
+    deadline = time.monotonic() + 60
+
+    with subprocess.Popen([sys.executable, "-c", PAUSE_SCRIPT, str(anchor.pid)]) as pauser:
+        try:
+            while time.monotonic() < deadline and is_alive(anchor):
+                # The node cache starts a second thread.
+                cluster.hosts[node_name].run("volume", "export", "fixture")
+                cluster.kill_daemons(node_name)
+                time.sleep(0.02)
+        finally:
+            pauser.kill()
+    assert is_alive(anchor), "the anchor has ended"
 
 
 def test_upgrade_that_ends_an_anchor_loses_nothing_and_can_be_repeated(

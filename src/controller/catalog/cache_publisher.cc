@@ -33,6 +33,12 @@ std::uint64_t get_lifetime_start(const control::CacheRecord& record) {
   return record.lifetime_start() != 0 ? record.lifetime_start() : record.publication_id();
 }
 
+bool has_only_later_jobs(const control::CacheRecord& record,
+                         const control::DeleteCacheRequest& request) {
+  return request.max_publication_id() != 0 &&
+         get_lifetime_start(record) > request.max_publication_id();
+}
+
 // Otherwise a job that was running at a deletion would publish the deleted files again.
 Result<void> check_watched_keys(ClusterState& state, const Volume& clone) {
   if (state.is_from_earlier_epoch(clone.volume_id)) {
@@ -169,8 +175,7 @@ Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
   }
   // A key that only later jobs have published is spared, as if the deletion had followed its lookup
   // at once. The earlier version may have been evicted, so the earlier jobs must still be refused.
-  const bool is_spared = record != nullptr && request.max_publication_id() != 0 &&
-                         get_lifetime_start(*record) > request.max_publication_id();
+  const bool is_spared = record != nullptr && has_only_later_jobs(*record, request);
   // The deletion is stored first, so that no failover leaves an erased key without it.
   state.get_key_deletions().record_deletion(
       key, is_spared ? request.max_publication_id() + 1 : state.allocate_sequence());
@@ -181,6 +186,13 @@ Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
     return make_absent_key_error(key.name);
   }
   return {};
+}
+
+bool would_delete_later_version(ClusterState& state, TenantId tenant_id,
+                                const control::DeleteCacheRequest& request) {
+  const control::CacheRecord* record = state.get_caches().find_record({tenant_id, request.key()});
+  return record != nullptr && record->publication_id() > request.max_publication_id() &&
+         !request.spares_later_version() && !has_only_later_jobs(*record, request);
 }
 
 void delete_expired_caches(ClusterState& state) {

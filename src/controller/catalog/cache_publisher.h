@@ -28,6 +28,9 @@ Result<const control::CacheRecord*> find_cache(ClusterState& state, const Qualif
 // attempt may have deleted it before that. Fails only if it spares such a later version.
 Result<void> delete_cache(ClusterState& state, TenantId tenant_id,
                           const control::DeleteCacheRequest& request);
+// Returns whether delete_cache() would end a version that was published after the request's lookup.
+[[nodiscard]] bool would_delete_later_version(ClusterState& state, TenantId tenant_id,
+                                              const control::DeleteCacheRequest& request);
 
 // Deletes `key`, which exists.
 void erase_cache(ClusterState& state, const QualifiedName& key);

@@ -129,9 +129,12 @@ void delete_expired_volume(ClusterState& state, Volume& volume) {
 bool is_worth_salvaging(ClusterState& state, const Volume& volume) {
   const auto has_survivor = [&](VolumeId volume_id) {
     const Volume* other = state.find_volume(volume_id);
-    return other != nullptr && std::ranges::any_of(other->replicas, [&](const auto& replica) {
-             return !other->is_removed(replica) && !replica.is_destroyed();
-           });
+    if (other == nullptr) {
+      return !state.knows_all_clones();  // After a recovery, a layer may be on silent nodes.
+    }
+    return std::ranges::any_of(other->replicas, [&](const auto& replica) {
+      return !other->is_removed(replica) && !replica.is_destroyed();
+    });
   };
   const Duration ttl = volume.parameters.ttl;
   const bool is_named_by_user = volume.pins_layers() || volume.label.output_publication_id() != 0;

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "base/node_delay.h"
+#include "control/limits.h"
 #include "controller/membership/membership.h"
 #include "controller/membership/peer_survey.h"
 
@@ -28,6 +29,19 @@ void Membership::schedule_check(Node& node, Duration delay) {
 
 Duration Membership::get_silence(const Node& node) const {
   return clock_.get_elapsed() - node.last_report_time;
+}
+
+Duration Membership::get_shortage_time() const {
+  if (state_.get_node_counts().connected_count >= kReplicaCount) {
+    return 0s;
+  }
+  std::optional<Duration> min_silence;
+  for (const auto& [incarnation, node] : state_.get_nodes()) {
+    if (node.is_eligible() && !node.is_connected()) {
+      min_silence = std::min(min_silence.value_or(Duration::max()), get_silence(node));
+    }
+  }
+  return min_silence.value_or(0s);
 }
 
 void Membership::check_node(Node& node) {

@@ -45,6 +45,9 @@ class Membership {
             get_silence(node) < context_.tuning.suspect_timeout);
   }
 
+  // Returns for how long too few nodes have been up for a new volume, or zero if enough are.
+  [[nodiscard]] Duration get_shortage_time() const;
+
   // Asks the node for a report, whose refresh_id is then at least the returned one.
   std::uint64_t request_refresh(Node& node, std::optional<VolumeId> volume_id);
 

@@ -40,8 +40,10 @@ class DelayedRequest : public testing::TestWithParam<HeldPath>, protected CloneS
   template <typename Method, typename... Arguments>
   auto call_with_lost_answer(Method method, const Arguments&... arguments) {
     filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
-      if (&destination == &client && envelope.response().has_done()) {
+      const control::Response& response = envelope.response();
+      if (&destination == &client && (response.has_done() || response.tenant().has_quota_bytes())) {
         network.isolate_host(client);
+        return FrameAction::kDrop;
       }
       return FrameAction::kDeliver;
     });
@@ -208,15 +210,70 @@ TEST_P(DelayedRequest, ARetryConfirmsItsOwnUpdate) {
   EXPECT_OK(update.wait_for_result());
 }
 
-// A known issue, which tests/system/test_core_known_issues.py runs.
-TEST_P(DelayedRequest, DISABLED_ARetryDoesNotRepeatACancelledDrain) {
+TEST_P(DelayedRequest, ARetryDoesNotRepeatACancelledDrain) {
   SimulatedNode& node = cluster.get_node(6);
   const auto drain = call_with_lost_answer(&RootClient::drain_node, node.get_name(), true);
   ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), false));
   reconnect_client();
 
-  std::ignore = drain.wait_for_result();
-  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP) << "the node drains again";
+  EXPECT_ERROR(drain.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
+TEST_P(DelayedRequest, ARetryDoesNotRepeatACancelledDrainInALaterLeadership) {
+  SimulatedNode& node = cluster.get_node(6);
+  const auto drain = call_with_lost_answer(&RootClient::drain_node, node.get_name(), true);
+  ASSERT_OK(call_root(&RootClient::drain_node, node.get_name(), false));
+  cluster.get_leader(get_root_id()).crash_daemon();
+  cluster.advance_time(500ms);
+  reconnect_client();
+
+  EXPECT_ERROR(drain.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
+TEST_P(DelayedRequest, ARetryConfirmsItsOwnDrainInALaterLeadership) {
+  const auto drain =
+      call_with_lost_answer(&RootClient::drain_node, cluster.get_node(6).get_name(), true);
+  cluster.get_leader(get_root_id()).crash_daemon();
+  reconnect_client();
+
+  EXPECT_OK(drain.wait_for_result());
+}
+
+TEST_P(DelayedRequest, ARetryDoesNotCancelALaterUpgrade) {
+  cluster.get_node(1).stop_daemon();  // The upgrade waits, so the root leader does not restart.
+  cluster.get_node(2).stop_daemon();
+  cluster.advance_time(4s);
+  const auto cancellation = call_with_lost_answer(&RootClient::cancel_upgrade);
+  ASSERT_OK(call_root(&RootClient::start_upgrade, "/opt/ramvold", 0.1));
+  reconnect_client();
+
+  EXPECT_ERROR(cancellation.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_status().upgrade().state(), control::UPGRADE_RUNNING);
+}
+
+TEST_P(DelayedRequest, ARetryDoesNotRestoreAQuota) {
+  ASSERT_OK(call_root(&RootClient::create_tenant, "red", std::nullopt));
+  const auto update = call_with_lost_answer(&RootClient::update_tenant, "red", kMiB);
+  ASSERT_OK(call_root(&RootClient::update_tenant, "red", 2 * kMiB));
+  reconnect_client();
+
+  EXPECT_ERROR(update.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(call_root(&RootClient::find_tenant, "red").value().quota_bytes(), 2 * kMiB);
+}
+
+// The deletion does not refuse that publication, because its clone does not watch the key.
+TEST_P(DelayedRequest, ARetryDoesNotDeleteALaterPublicationOfAnEarlierClone) {
+  publish_version("key", "version1");
+  const VolumeId later_id = clone_cache({"other"}).route.volume_id;
+  ASSERT_OK(write_and_release(later_id, "version2"));
+  const auto deletion = call_with_lost_answer(&RootClient::delete_cache, "key");
+  ASSERT_OK(call_root(&RootClient::publish_cache, "key", later_id, Duration(1h)));
+  reconnect_client();
+
+  EXPECT_ERROR(deletion.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(call_root(&RootClient::list_caches).value().size(), 1);
 }
 
 TEST_P(DelayedRequest, APausedCallerDoesNotRepeatACancelledDrain) {

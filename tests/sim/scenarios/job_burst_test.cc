@@ -238,6 +238,19 @@ TEST(RootOverload, GetsFewConnectionsAndKeepsServingWithAThirtiethOfACore) {
   EXPECT_EQ(scenario.cluster.get_raft_term(scenario.get_root_id()), RaftTerm{1});
 }
 
+// A known issue, which tests/system/test_core_known_issues.py runs.
+TEST(RootOverload, DISABLED_FailsNoJobInAFailoverWithAThirtiethOfACore) {
+  JobStarts scenario(kMaxFeatureLevel, /*node_count=*/400);
+  scenario.set_voter_cpu_costs(30);
+  scenario.offer_jobs(200, 5s);
+
+  scenario.cluster.get_leader(scenario.get_root_id()).kill_anchor();
+  scenario.offer_jobs(200, 15s);
+
+  EXPECT_TRUE(scenario.wait_for_jobs());
+  EXPECT_LT(scenario.longest_start, 10s);
+}
+
 TEST(RootOverload, MakesANewLeaderSuspectNoHealthyNode) {
   JobStarts scenario(kMaxFeatureLevel, /*node_count=*/200);
   scenario.set_voter_cpu_costs(20);

@@ -151,6 +151,23 @@ TEST_P(RecoveryFromStandbyVoters, KeepsTheReplacementOfAVolumeWhoseNodesAreLost)
   EXPECT_EQ(call_root(&RootClient::list_volumes).value().size(), 1);
 }
 
+TEST_P(RecoveredRoot, KeepsALostCloneWhoseLayerIsOnSilentNodes) {
+  const Nodes layer_nodes =
+      get_voters(place_volume([&] { return create_parent("parent", "inherits"); }));
+  const VolumeId clone_id =
+      place_volume([&] { return clone_volume("parent", "clone").value().volume_id; }, layer_nodes);
+  ASSERT_OK(call_root(&RootClient::update_volume, clone_id, VolumeUpdate{.ttl = 1min}));
+  const Nodes clone_nodes = get_voters(clone_id);
+  lose_root();
+  stop_daemons(layer_nodes);
+  recover_root();
+
+  std::for_each_n(clone_nodes.begin(), 2, std::mem_fn(&SimulatedNode::replace_anchor));
+  cluster.advance_time(90s);
+
+  EXPECT_TRUE(clone_nodes[2]->get_status(clone_id));
+}
+
 TEST_P(RecoveredRoot, TakesNoTtlFromAReplacedReplica) {
   const VolumeId volume_id = create_kept_volume(1h);
   SimulatedNode& stale_node = make_stale_replica(volume_id);

@@ -38,6 +38,21 @@ TEST(RootBootstrap, RefusesTooFewNodesAndSilentSeeds) {
   EXPECT_OK(fleet.init_cluster());
 }
 
+TEST(RootBootstrap, DoesNotCountAPauseOfItsClient) {
+  for (Duration delay = 0s; delay < 5ms; delay += 500us) {
+    NewNodes fleet(5);
+    SimulatedClient& client = fleet.add_client(0, 5);
+    const auto result = client.call_root(&RootClient::init_cluster);
+    fleet.cluster.advance_time(delay);
+
+    client.pause_host();
+    fleet.cluster.advance_time(30s);
+    client.resume_host();
+
+    EXPECT_OK(result.wait_for_result());
+  }
+}
+
 TEST(RootBootstrap, NeverCreatesASecondCluster) {
   NewNodes fleet(5);
   ASSERT_OK(fleet.init_cluster());

@@ -199,7 +199,7 @@ TEST_F(RootOverloadTest, CreationsThatCannotBePlacedDoNotHoldUpTheQueue) {
   EXPECT_LT(fleet->cluster.get_time() - start_time, 9s);
 }
 
-TEST_F(RootOverloadTest, DISABLED_CreationsThatCannotBePlacedDoNotHoldUpAGateway) {
+TEST_F(RootOverloadTest, CreationsThatCannotBePlacedDoNotHoldUpAGateway) {
   start_cluster(3);
   const std::string leader_name = get_root_summary().leader();
   fleet->nodes[leader_name == "node-0" ? 1 : 0].pause_host();

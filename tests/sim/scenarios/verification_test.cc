@@ -1,5 +1,6 @@
-// Verifications of one volume that overlap.
+// Verifications that overlap with other operations on their volume.
 #include "sim/scenarios/group_scenario.h"
+#include "sim/scenarios/root_scenario.h"
 
 namespace ramvol::sim {
 namespace {
@@ -41,6 +42,27 @@ TEST(Verification, DigestsAreThoseOfItsIndexBesideLaterWrites) {
     EXPECT_TRUE(replica.has_answered);
     EXPECT_EQ(replica.digest, result.replicas.front().digest);
   }
+}
+
+// `volume verify` then verifies the volume that has taken the name, if there is one.
+TEST(Verification, OfAVolumeThatIsDeletedMeanwhileBlamesNoReplica) {
+  RootScenario scenario;
+  const VolumeId volume_id = scenario.create_volume("volume").value().volume_id;
+  bool is_held = false;
+  scenario.network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    const bool is_report_request =
+        parse_client_request(frame).value_or(ClientRequest{}).type == RequestType::kGetVerifyReport;
+    is_held |= is_report_request;
+    return is_report_request ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  const auto verification = scenario.cluster.add_client().start_verify(volume_id);
+  ASSERT_TRUE(scenario.cluster.wait_until([&] { return is_held; }));
+  ASSERT_OK(scenario.call_root(&RootClient::delete_volume, "volume"));
+
+  scenario.network.set_frame_filter({});
+  scenario.network.release_held_frames();
+
+  EXPECT_ERROR(verification.wait_for_result(), ErrorCode::kNotFound);
 }
 
 }  // namespace

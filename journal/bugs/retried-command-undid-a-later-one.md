@@ -1,0 +1,15 @@
+# The retry of an operator's command undid a later one
+
+**Found by** an independent tester, beside [the same fault of an update](retried-update-undid-a-later-one.md).
+
+**Symptom.** A drain took effect, and its answer was lost. Another operator cancelled the drain, the first command's retry started it again, and both succeeded. The same held for upgrades and tenants.
+A retry of `cache delete` deleted a later publication, if that came from a clone which was older than the call and did not watch the key.
+
+**Cause.** The root applied these retries again.
+
+**Fix.** The attempt fence remembers that an attempt of a call has started. It assumes so for a retry of a call that began before this leadership. Such a retry gets `unknown_outcome` if it would change anything.
+A client whose earlier attempts were all refused starts its count again, so a mere redirect does not look like a retry. No record or message changes.
+
+**Cost.** If the leader fails after it has received such a command, and before it has committed it, the command now gives `unknown_outcome`. Its retry used to succeed. Storing the call's id in each record would avoid that, but changes three formats.
+
+**Tests.** `DelayedRequest.ARetryDoesNotRepeatACancelledDrain`, and the five tests after it.
