@@ -482,6 +482,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A copying voter kept handing over to one that could not lead](bugs/supplier-chose-corrupt-voter.md)
 - [A `sync` during the start of a mount deadlocked both](bugs/sync-deadlocks-mount-start.md)
 - [`syncfs` and `umount` succeeded without saving (partly open)](bugs/syncfs-and-umount-save-nothing.md)
+- [`syncfs` skipped mapped stores in the default mode](bugs/syncfs-skipped-stores-in-the-default-mode.md)
 - [`sync` and `syncfs` could skip mapped stores (partly open)](bugs/syncfs-skipped-stores.md)
 - [Four faults of tenants: a leaked name, a shared limit, and two ways to fill a quota](bugs/tenant-names-limits-and-quotas.md)
 - [Tests that were expected to fail, and passed](bugs/expected-failures-that-passed.md)

@@ -26,7 +26,7 @@ A stress run found that after `umount -l`, the barrier's probe waited for the su
 
 - `syncfs` without root or a loop device, or on an older kernel. A built attempt failed on Linux 6.1, 6.12, 7.3.0 and 7.3.11: a dirty page of a private file has no effect. If that page is also locked,
   `syncfs` waits, but a process then sleeps uninterruptibly whenever changes are deferred, and on 6.12 the job's cgroup never froze.
-- `syncfs` does not wait for mapped stores in the other two modes, or for a cache that may be published. They keep the type `fuse`, to spare them its costs. A cache counts only after exit code 0.
+- `syncfs` does not wait for a cache that may be published, which counts only after exit code 0. The other two modes were [fixed later](syncfs-skipped-stores-in-the-default-mode.md).
 - `umount -l`. No fix is possible: the kernel skips the check for references, and sends no request while a reference remains.
 
 ## A moved mount

@@ -1,6 +1,7 @@
 # Built attempts at the open faults of mounts
 
 Earlier entries rejected most of these fixes [for the writer](writer-open-issues.md) and [for readers](../bugs/open-faults-of-readers.md) by reading. Each was now built. Nearly all of them pass the test of their fault, and all cause a worse one.
+Those for [`syncfs`](../bugs/syncfs-skipped-stores-in-the-default-mode.md) and for [a killed writer](../bugs/killed-writer-never-exited.md#without-the-watchdog) were later kept despite their costs.
 
 The commit "Try seven fixes of open faults of mounts" has those of the first two sections. The figures are from Linux 7.3.0, with five nodes on loopback, on a machine with a load of 50 to 60 on 32 CPUs. Each is one run unless it says otherwise.
 

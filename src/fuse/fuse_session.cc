@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "fuse/notifications.h"
 
 namespace ramvol {
 namespace {
@@ -56,24 +57,6 @@ void close_without_unmount(int descriptor) {
     close(ends[0]);
     close(ends[1]);
   }
-}
-
-int send_store(int descriptor, fuse_ino_t inode_id, std::uint64_t offset, const iovec& data) {
-  fuse_notify_store_out body{
-      .nodeid = inode_id, .offset = offset, .size = static_cast<std::uint32_t>(data.iov_len)};
-  fuse_out_header header{.error = FUSE_NOTIFY_STORE};
-  header.len = sizeof(header) + sizeof(body) + body.size;
-  const std::array<iovec, 3> parts = {{{&header, sizeof(header)}, {&body, sizeof(body)}, data}};
-  return writev(descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
-}
-
-// libfuse would call write_reply(), which is only for the serving thread, and does more work.
-int send_invalidation(int descriptor, const fuse_notify_inval_inode_out& body) {
-  const struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out body;
-  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE}, body};
-  return write(descriptor, &message, sizeof(message)) < 0 ? errno : 0;
 }
 
 }  // namespace
@@ -225,7 +208,7 @@ void FuseSession::fail_request(std::uint64_t request_id, int error) {
 
 // Fails only if the kernel has already dropped the inode or the mount.
 bool FuseSession::invalidate_attributes(fuse_ino_t inode_id) {
-  return send_invalidation(get_descriptor(), {.ino = inode_id, .off = -1}) == 0;
+  return invalidate_cached_attributes(get_descriptor(), inode_id) == 0;
 }
 
 // After a failure the kernel reads the remaining pages itself.
@@ -270,22 +253,6 @@ void FuseSession::start_abort_watchdog(EventLoop& loop) {
   if (abort_file.is_valid() && is_connected()) {
     abort_watchdog_ = AbortWatchdog::start(loop, abort_file);
   }
-}
-
-int FuseSession::store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const {
-  return send_store(get_descriptor(), inode_id, offset,
-                    {const_cast<std::byte*>(data.data()), data.size()});
-}
-
-// The kernel ignores the size of an empty store. This one fails to copy its byte.
-void FuseSession::raise_size(fuse_ino_t inode_id, std::uint64_t size) const {
-  send_store(get_descriptor(), inode_id, size - 1, {nullptr, 1});
-}
-
-int FuseSession::invalidate_pages(const Extent& range) const {
-  return send_invalidation(get_descriptor(), {.ino = range.stream_id,
-                                              .off = static_cast<std::int64_t>(range.offset),
-                                              .len = static_cast<std::int64_t>(range.length)});
 }
 
 // libfuse 3.14 cannot request two capabilities, so these hooks add them to its FUSE_INIT reply.

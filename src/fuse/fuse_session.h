@@ -103,22 +103,11 @@ class FuseSession {
   static void handle_retrieved_byte(fuse_req_t handle, void* cookie, fuse_ino_t inode_id,
                                     off_t offset, fuse_bufvec* data);
 
-  // Must precede each of the next three. See AbortWatchdog.
+  // Must precede each notification that can wait for the lock of a page. See AbortWatchdog.
   void start_abort_watchdog(EventLoop& loop);
   [[nodiscard]] bool has_abort_watchdog() const {
     return abort_watchdog_ && !abort_watchdog_->has_spawn_failed();
   }
-
-  // Raises the kernel's size to the end of `data`, copies that into the page cache, and returns 0
-  // or an errno value. Waits for the pages' locks, so it is for another thread.
-  [[nodiscard]] int store_bytes(fuse_ino_t inode_id, std::uint64_t offset, Bytes data) const;
-
-  // Only raises the size, and waits for the lock of the last page after that.
-  void raise_size(fuse_ino_t inode_id, std::uint64_t size) const;
-
-  // Writes back and drops the pages that `range` touches, and returns 0 or an errno value. Waits
-  // for their locks and write-backs, so it is for another thread.
-  [[nodiscard]] int invalidate_pages(const Extent& range) const;
 
   // See WithdrawalCounter.
   [[nodiscard]] std::uint64_t get_withdrawal_count() const { return withdrawals_.get_count(); }

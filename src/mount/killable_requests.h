@@ -1,5 +1,5 @@
-// The opens and lookups that wait for the volume, so that a killed caller need not wait with them.
-// FuseSession ends only queries itself, because the replies to these give the kernel a reference.
+// The opens, lookups and page reads that wait for the volume, so that a killed caller need not wait
+// with them. FuseSession ends only queries itself, because the handlers of these keep state.
 #pragma once
 
 #include <fuse_lowlevel.h>

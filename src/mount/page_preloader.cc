@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "fuse/notifications.h"
+
 namespace ramvol {
 namespace {
 
@@ -56,7 +58,8 @@ int PagePreloader::run_stores() {
   for (Store& store : batch_) {
     if (State state = State::kQueued; store.state.compare_exchange_strong(state, State::kStoring)) {
       const Bytes contents(store.file.data.get(), store.file.size);
-      const int error = session_.store_bytes(store.file.inode_id, /*offset=*/0, contents);
+      const int error = store_cached_bytes(session_.get_descriptor(), store.file.inode_id,
+                                           /*offset=*/0, contents);
       store.state = error == 0 ? State::kStored : State::kEnded;
       store.state.notify_one();
     }

@@ -1,16 +1,17 @@
 """A caller that waits for the volume can be killed, and no other signal ends its call."""
 
+import mmap
 import os
 import signal
 import time
 
 import pytest
 
-from harness.files import requires_root
+from harness.files import MIB, requires_root
 from harness.forked_calls import fork_call, wait_for_exit_code
 from harness.front_ends import mount_volume
 from harness.known_issues import mark_known_issue
-from harness.mappings import wait_until_blocked_in
+from harness.mappings import PAGE_FAULT_WAIT, wait_until_blocked_in
 from harness.processes import kill_processes
 from harness.system_calls import LIBC, close_on_exit
 from harness.waiting import assert_duration_below
@@ -63,6 +64,35 @@ def test_killed_caller_exits_during_an_outage(cluster, writer, reader, call_name
     expected_data = b"" if call_name in ("stat", "refusal") else b"new"
     assert path.read_bytes() == (reader.path / "file").read_bytes() == expected_data
     assert writer.stop() == 0
+
+
+@pytest.mark.parametrize("call_name", ["fault", "readahead"])
+def test_caller_that_is_killed_in_a_page_read_exits_during_an_outage(cluster, writer, call_name):
+    """Another caller that waits for the same page gets it."""
+
+    def load_byte():
+        assert mapping[0] == ord("x")
+
+    def request_readahead():
+        mapping.madvise(mmap.MADV_WILLNEED)
+        load_byte()
+
+    (writer.path / "file").write_bytes(b"x" * MIB)
+    assert writer.stop() == 0
+    with mount_volume(cluster, "files") as successor:
+        with (
+            open(successor.path / "file", "rb") as file,
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        ):
+            with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
+                pid = start_waiting_call(load_byte if call_name == "fault" else request_readahead)
+                other_pid = fork_call(load_byte)
+                wait_until_blocked_in(other_pid, PAGE_FAULT_WAIT)
+                with assert_duration_below(4, "the exit"):  # Half of the call's timeout.
+                    os.kill(pid, signal.SIGKILL)
+                    assert wait_for_exit_code(pid) == -signal.SIGKILL
+            assert wait_for_exit_code(other_pid) == 0
+        assert successor.stop() == 0
 
 
 @requires_root

@@ -25,16 +25,7 @@ def is_notification_blocked(process):
     return any("folio_wait" in stack and "fuse_dev_do_write" in stack for stack in stacks)
 
 
-@requires_root
-@pytest.mark.parametrize("mount_options, kills_watchdog", [
-    ((), False),
-    (("--async",), False),
-    pytest.param((), True, marks=mark_known_issue(
-        "a writer that is killed together with its watchdog may never exit",
-        failure="assert not surviving_processes"
-    )),
-], ids=["default", "async", "with_watchdog"])
-def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills_watchdog):
+def kill_writer_during_a_notification(writer, kills_watchdog, kills_callers):
     def repeat_call(is_punching):
         file = open(writer.path / "file", "r+b")
         mapping = mmap.mmap(file.fileno(), FILE_BYTES)
@@ -49,6 +40,7 @@ def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills
         pids = [fork_call(lambda: repeat_call(index == 0)) for index in range(3)]
         for pid in pids:
             stack.callback(wait_for_exit_code, pid)
+            stack.callback(os.kill, pid, signal.SIGKILL)
         stack.callback(run_command, "umount", "--force", "-c", writer.path, check=False)
         try:
             wait_until(writer.process.children, "the watchdog had started")
@@ -62,11 +54,25 @@ def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills
         finally:
             if kills_watchdog:
                 kill_processes(writer.process.children())
-            for pid in (writer.process.pid, *pids):
+            for pid in (writer.process.pid, *(pids if kills_callers else [])):
                 os.kill(pid, signal.SIGKILL)
 
         _, surviving_processes = psutil.wait_procs([writer.process], timeout=3)
         assert not surviving_processes
+
+
+@requires_root
+@pytest.mark.parametrize("mount_options", [(), ("--async",)], ids="".join)
+@pytest.mark.parametrize("kills_watchdog", [False, True])
+def test_writer_exits_if_killed_while_a_notification_awaits_a_page(writer, kills_watchdog):
+    kill_writer_during_a_notification(writer, kills_watchdog, kills_callers=True)
+
+
+@requires_root
+@mark_known_issue("a writer that is killed with its watchdog stays while a caller reads the page",
+                  failure="assert not surviving_processes")
+def test_writer_exits_without_its_watchdog_while_its_callers_live(writer):
+    kill_writer_during_a_notification(writer, kills_watchdog=True, kills_callers=False)
 
 
 @requires_root

@@ -32,11 +32,11 @@ def test_readahead_keeps_no_space_of_a_closed_temporary_file(cluster):
         allocation.result()
 
 
-@pytest.mark.parametrize("is_sealed", [True, pytest.param(False, marks=mark_known_issue(
-    "nothing limits the pages that readahead locks, unless the volume is sealed",
+@pytest.mark.parametrize("role", ["writer", "sealed", pytest.param("reader", marks=mark_known_issue(
+    "nothing limits the pages that readahead locks on the reader of an unsealed volume",
     failure="assert not wait("
 ))])
-def test_readahead_locks_a_bounded_number_of_pages(cluster, is_sealed):
+def test_readahead_locks_a_bounded_number_of_pages(cluster, role):
     def request_readahead():
         for offset in range(0, 64 * MIB, READAHEAD_BYTES):
             os.posix_fadvise(descriptor, offset, READAHEAD_BYTES, os.POSIX_FADV_WILLNEED)
@@ -44,10 +44,10 @@ def test_readahead_locks_a_bounded_number_of_pages(cluster, is_sealed):
     with mount_volume(cluster, cluster.create_volume("files")) as writer:
         (writer.path / "file").touch()
         os.truncate(writer.path / "file", 64 * MIB)
-    if is_sealed:
+    if role == "sealed":
         cluster.run("volume", "seal", "files")
     with (
-        mount_volume(cluster, "files", *(["--read-only"] if is_sealed else [])) as mount,
+        mount_volume(cluster, "files", *([] if role == "writer" else ["--read-only"])) as mount,
         close_on_exit(os.open(mount.path / "file", os.O_RDONLY)) as descriptor,
         ThreadPoolExecutor(1) as executor,
         pause_processes([mount.process]),

@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from harness.files import MIB, assert_errno, requires_root
+from harness.files import MIB, WRITER_MODES, assert_errno, requires_root
 from harness.forked_calls import fork_call, repeat_in_processes, wait_for_exit_code
 from harness.front_ends import is_mounted, mount_volume
 from harness.guest import KERNEL_PARAMETERS, requires_guest
@@ -162,8 +162,11 @@ def test_syncfs_waits_without_a_loop_device(cluster, tmp_path):
 
 
 @requires_block_mounts
-@pytest.mark.parametrize("mount_options", [("--async",), ("--write-back",)], ids="".join)
-def test_syncfs_saves_writes_and_stores(writer, reader):
+@pytest.mark.parametrize("mount_options", WRITER_MODES, ids="".join)
+@pytest.mark.parametrize("is_congested", [False, True])
+def test_syncfs_saves_writes_and_stores(writer, reader, is_congested):
+    if is_congested:
+        congest_connection(writer)
     with open(writer.path / "file", "w+b", buffering=0) as file:
         file.write(b"x" * 10 * MIB)
         with mmap.mmap(file.fileno(), 0) as mapping:
@@ -392,6 +395,16 @@ def test_syncfs_after_a_lazy_unmount_waits_for_no_probe(cluster):
             kill_processes(writer.get_processes())
             raise
         assert {wait_for_exit_code(pid) for pid in pids} == {0}
+
+
+@requires_guest
+@requires_block_mounts
+@mark_known_issue("sync waits for a stopped mount of the type fuseblk", failure="sync had returned")
+def test_sync_does_not_wait_for_a_stopped_mount(writer):
+    with contextlib.ExitStack() as stack, pause_processes([writer.process]):
+        pid = fork_call(os.sync)
+        stack.callback(wait_for_exit_code, pid)
+        wait_until(lambda: has_exited(pid), "sync had returned", timeout=3)
 
 
 @requires_guest

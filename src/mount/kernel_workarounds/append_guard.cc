@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "fuse/notifications.h"
 #include "fuse/thread_state.h"
 
 namespace ramvol {
@@ -216,8 +217,8 @@ Time AppendGuard::poll() {
     const Append& append = appends_.at(inode_id);
     session_.start_abort_watchdog(loop_);
     thread_->submit_task(
-        [this, inode_id, &append] {
-          return session_.store_bytes(inode_id, append.tail_offset, append.tail);
+        [inode_id, &append](int device) {
+          return store_cached_bytes(device, inode_id, append.tail_offset, append.tail);
         },
         [this, inode_id, status = *append.status](int /*error*/) {
           complete_append(inode_id, status);

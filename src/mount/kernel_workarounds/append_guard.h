@@ -20,8 +20,8 @@
 
 #include "fs/file_system.h"
 #include "fuse/fuse_session.h"
-#include "fuse/helper_thread.h"
 #include "mount/kernel_workarounds/file_probes.h"
+#include "mount/kernel_workarounds/notifier_thread.h"
 #include "mount/writer/kernel_inodes.h"
 
 namespace ramvol {
@@ -29,7 +29,8 @@ namespace ramvol {
 class AppendGuard {
  public:
   AppendGuard(EventLoop& loop, FuseSession& session, FileSystem& file_system,
-              KernelInodes& kernel_inodes, FileProbes& probes, std::unique_ptr<HelperThread> thread)
+              KernelInodes& kernel_inodes, FileProbes& probes,
+              std::unique_ptr<NotifierThread> thread)
       : loop_(loop),
         session_(session),
         file_system_(file_system),
@@ -84,7 +85,7 @@ class AppendGuard {
   FileProbes& probes_;
   absl::node_hash_map<InodeId, Append> appends_;
   std::deque<InodeId> accepted_ids_;  // They wait for the thread.
-  std::unique_ptr<HelperThread> thread_;
+  std::unique_ptr<NotifierThread> thread_;
   std::vector<std::byte> buffer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "fuse/notifications.h"
 #include "mount/writer/writer_mount.h"
 #include "os/thread_status.h"
 
@@ -104,9 +105,9 @@ Time FileExtender::poll() {
     is_notifying_ = false;
     mount_.session->start_abort_watchdog(loop_);
     thread_->submit_task(
-        [this, range = extensions_.front().range] {
+        [this, range = extensions_.front().range](int device) {
           is_notifying_ = true;
-          mount_.session->raise_size(range.stream_id, range.offset + range.length);
+          raise_cached_size(device, range.stream_id, range.offset + range.length);
           return 0;
         },
         [](int /*error*/) {});

@@ -19,7 +19,7 @@
 
 #include "fs/file_types.h"
 #include "fuse/fuse_session.h"
-#include "fuse/helper_thread.h"
+#include "mount/kernel_workarounds/notifier_thread.h"
 
 namespace ramvol {
 
@@ -27,8 +27,7 @@ class WriterMount;
 
 class FileExtender {
  public:
-  // `thread` has the descriptor of the session.
-  FileExtender(EventLoop& loop, WriterMount& mount, std::unique_ptr<HelperThread> thread)
+  FileExtender(EventLoop& loop, WriterMount& mount, std::unique_ptr<NotifierThread> thread)
       : loop_(loop), mount_(mount), thread_(std::move(thread)) {}
 
   // Returns whether a file of `size` bytes ends inside a page that the kernel has filled.
@@ -67,7 +66,7 @@ class FileExtender {
   bool is_stopped_ = false;
   Time next_check_time_ = kNever;
   std::atomic<bool> is_notifying_ = false;
-  std::unique_ptr<HelperThread> thread_;
+  std::unique_ptr<NotifierThread> thread_;
 };
 
 }  // namespace ramvol

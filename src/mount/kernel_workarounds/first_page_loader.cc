@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "fuse/notifications.h"
 #include "mount/writer/writer_mount.h"
 
 namespace ramvol {
@@ -42,7 +43,7 @@ std::uint64_t get_file_size(const WriterMount& mount, InodeId inode_id) {
 
 }  // namespace
 
-FirstPageLoader::FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThread> thread)
+FirstPageLoader::FirstPageLoader(WriterMount& mount, std::unique_ptr<NotifierThread> thread)
     : mount_(mount), thread_(std::move(thread)) {
   mount_.affinity.add_companion(thread_->get_thread_id());
 }
@@ -198,7 +199,7 @@ void FirstPageLoader::send_page(Store& store, pid_t thread_id, Bytes data) {
   if (inode.open_count == inode.writable_count && !inode.is_mapped() &&
       (!mount_.memory_reserve || mount_.kernel_inodes.get_mapped_inode_count() == 0) &&
       !inode.writers.may_change_bytes(UINT64_MAX, /*excluded_id=*/thread_id)) {
-    std::ignore = mount_.session->store_bytes(inode_id, store.range.offset, data);
+    store_cached_bytes(mount_.session->get_descriptor(), inode_id, store.range.offset, data);
     complete_store(inode_id);
     return;
   }
@@ -246,8 +247,8 @@ void FirstPageLoader::poll() {
     }
     mount_.session->start_abort_watchdog(mount_.loop);
     thread_->submit_task(
-        [this, range = store.range, source = source_page_.assign_bytes(store.data)] {
-          return mount_.session->store_bytes(range.stream_id, range.offset, source);
+        [range = store.range, source = source_page_.assign_bytes(store.data)](int device) {
+          return store_cached_bytes(device, range.stream_id, range.offset, source);
         },
         complete_first_store);
   }

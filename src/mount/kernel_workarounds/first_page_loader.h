@@ -19,9 +19,9 @@
 #include <vector>
 
 #include "fs/file_types.h"
-#include "fuse/helper_thread.h"
 #include "fuse/revocable_page.h"
 #include "fuse/thread_state.h"
+#include "mount/kernel_workarounds/notifier_thread.h"
 
 namespace ramvol {
 
@@ -40,7 +40,7 @@ class FirstPageLoader {
   using Handler = std::function<void()>;
 
   // `thread` has the descriptor of the session.
-  FirstPageLoader(WriterMount& mount, std::unique_ptr<HelperThread> thread);
+  FirstPageLoader(WriterMount& mount, std::unique_ptr<NotifierThread> thread);
   ~FirstPageLoader();
 
   // For a query of capabilities by `thread_id`. Also calls `handler` if the page cannot be loaded.
@@ -83,7 +83,7 @@ class FirstPageLoader {
   absl::node_hash_map<InodeId, Store> stores_;
   std::deque<InodeId> queued_ids_;  // Their data is read. The thread works on the first.
   RevocablePage source_page_;
-  std::unique_ptr<HelperThread> thread_;
+  std::unique_ptr<NotifierThread> thread_;
   bool is_stopped_ = false;
 };
 

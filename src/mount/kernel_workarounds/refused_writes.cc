@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "fuse/kernel_behavior.h"
+#include "fuse/notifications.h"
 #include "mount/writer/writer_mount.h"
 
 namespace ramvol {
@@ -78,10 +79,10 @@ void RefusedWrites::poll() {
     } else {
       session_.start_abort_watchdog(loop_);
       thread_->submit_task(
-          [this, range = drop.range, keeps_pages = drop.keeps_pages] {
-            return keeps_pages ? session_.store_bytes(range.stream_id, range.offset,
-                                                      std::vector<std::byte>(range.length))
-                               : session_.invalidate_pages(range);
+          [range = drop.range, keeps_pages = drop.keeps_pages](int device) {
+            return keeps_pages ? store_cached_bytes(device, range.stream_id, range.offset,
+                                                    std::vector<std::byte>(range.length))
+                               : invalidate_cached_pages(device, range);
           },
           [this](int error) { complete_first_drop(error); });
     }

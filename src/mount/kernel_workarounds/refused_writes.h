@@ -14,15 +14,15 @@
 #include <memory>
 
 #include "fuse/fuse_session.h"
-#include "fuse/helper_thread.h"
 #include "mount/kernel_workarounds/file_probes.h"
+#include "mount/kernel_workarounds/notifier_thread.h"
 
 namespace ramvol {
 
 class RefusedWrites {
  public:
   RefusedWrites(EventLoop& loop, FuseSession& session, FileProbes& probes,
-                std::unique_ptr<HelperThread> thread)
+                std::unique_ptr<NotifierThread> thread)
       : loop_(loop), session_(session), probes_(probes), thread_(std::move(thread)) {}
 
   // Drops the pages of the FUSE_WRITE of `range` from `refused_offset` on. Its reply must wait for
@@ -57,7 +57,7 @@ class RefusedWrites {
   FuseSession& session_;
   FileProbes& probes_;
   std::deque<Drop> drops_;  // The thread works on the first.
-  std::unique_ptr<HelperThread> thread_;
+  std::unique_ptr<NotifierThread> thread_;
   bool is_stopped_ = false;
 };
 

@@ -15,7 +15,7 @@ void initialize_private_connection(void* /*user_data*/, fuse_conn_info* connecti
   configure_connection(
       *connection, FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_EXPLICIT_INVAL_DATA,
       /*max_background_count=*/UINT16_MAX);
-  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  connection->want &= ~(FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_ASYNC_READ);  // See NotifierThread.
 }
 
 }  // namespace

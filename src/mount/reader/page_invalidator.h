@@ -16,7 +16,7 @@
 
 #include "fs/tree/page_set.h"
 #include "fuse/helper_thread.h"
-#include "mount/reader/device_clone.h"
+#include "mount/device_clone.h"
 
 namespace ramvol {
 

@@ -15,7 +15,7 @@
 #include "base/error.h"
 #include "base/socket_pair.h"
 #include "base/thread_priority.h"
-#include "mount/reader/device_clone.h"
+#include "mount/device_clone.h"
 #include "net/boot_clock.h"
 #include "os/message_channel.h"
 #include "wire/reader_session.h"

@@ -17,6 +17,7 @@ namespace {
 // order with later requests. The kernel may lower it: see WriteBackBarrier.
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
   configure_connection(*connection, FUSE_CAP_CACHE_SYMLINKS, /*max_background_count=*/UINT16_MAX);
+  connection->want &= ~FUSE_CAP_ASYNC_READ;  // See NotifierThread.
 }
 
 // The kernel checks the permissions of a new file right after FUSE_CREATE, within the same call.
@@ -113,11 +114,15 @@ std::uint64_t begin_file_read(const FuseRequest& request, const Extent& range, b
   return mount.active_reads.begin_read(range.stream_id);
 }
 
+// The request of a killed thread fails. Any other thread that needs its pages reads them again.
 void reply_with_data(const FuseRequest& request, const Extent& range, std::uint64_t read_id) {
   WriterMount& mount = get_writer(request);
+  const auto id = mount.killable_requests.add_request(request.get_handle());
   mount.prefetcher->read_file(range.stream_id, range.offset, range.length,
                               [=, &mount](const FileResult<Bytes>& data) {
-                                request.make_callback (&FuseRequest::reply_data)(data);
+                                if (mount.killable_requests.remove_request(id)) {
+                                  request.make_callback (&FuseRequest::reply_data)(data);
+                                }
                                 mount.active_reads.end_read(read_id);
                               });
 }

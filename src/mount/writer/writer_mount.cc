@@ -31,6 +31,7 @@ WriterMount::~WriterMount() {
   file_extender.reset();
   refused_writes.reset();
   probes.reset();
+  device_clone_.reset();
   unwatch_requests();
   session.reset();
 }
@@ -46,7 +47,7 @@ Result<void> WriterMount::start() {
   add_probe_handlers(operations, *this);
   const bool defers_changes = options.mode >= WriterMode::kWriteBack && !options.is_private;
   RAMVOL_RETURN_IF_ERROR(
-      mount_directory(operations, {.needs_syncfs = defers_changes && !options.may_publish,
+      mount_directory(operations, {.needs_syncfs = !options.is_private && !options.may_publish,
                                    .request_timeout = get_request_timeout()}));
   if ((defers_changes || queues_write_backs_) && options.may_be_unmounted && !options.is_private) {
     unmount_guard_.emplace(options.directory, session->get_mount_point().get_device());
@@ -66,12 +67,15 @@ Result<void> WriterMount::start() {
 
 // The threads start now, because the job may later reach the limit on processes that they share.
 Result<void> WriterMount::create_components() {
-  std::vector<std::unique_ptr<HelperThread>> threads(may_zero_beyond_size() ? 4 : 3);
+  Result<DeviceClone> clone = DeviceClone::create(session->get_descriptor());
+  RAMVOL_RETURN_IF_ERROR(clone);
+  device_clone_ = std::move(*clone);
+  std::vector<std::unique_ptr<NotifierThread>> threads(may_zero_beyond_size() ? 4 : 3);
   FileResult<void> result = probes->reserve_threads(FileProbes::kReservedThreadCount);
-  for (std::unique_ptr<HelperThread>& thread : threads) {
+  for (std::unique_ptr<NotifierThread>& thread : threads) {
     result = result.and_then([&] {
-      return HelperThread::start_notifier(loop).map(
-          [&](std::unique_ptr<HelperThread>&& started) { thread = std::move(started); });
+      return NotifierThread::start(loop, device_clone_->get_descriptor())
+          .map([&](std::unique_ptr<NotifierThread>&& started) { thread = std::move(started); });
     });
   }
   if (!result) {

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "fuse/kernel_behavior.h"
+#include "mount/device_clone.h"
 #include "mount/fuse_request.h"
 #include "mount/kernel_workarounds/append_guard.h"
 #include "mount/kernel_workarounds/dirty_page_guard.h"
@@ -115,6 +116,7 @@ class WriterMount : public WritableMount {
   // FUSE_RELEASE follows the queued write-backs of its file.
   const bool queues_write_backs_ = may_queue_write_backs();
   std::optional<UnmountGuard> unmount_guard_;
+  std::optional<DeviceClone> device_clone_;  // For each NotifierThread.
   // No other writer can follow that of a private volume, so its pages never become old.
   bool needs_eviction_ = !options.is_private;
 };

@@ -1,5 +1,4 @@
-// A further descriptor of a reader's FUSE connection, for a thread or process that sends
-// notifications.
+// A further descriptor of a FUSE connection, for a thread or process that sends notifications.
 //
 // A notification can wait uninterruptibly for a page that an unanswered request has locked. The
 // kernel ends the requests that were read from a descriptor when that descriptor is closed, also
