@@ -315,6 +315,9 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A failover waited for a copy](bugs/failover-waits-for-copy.md)
 - [A reader reported a false end of file](bugs/false-end-of-file-on-reader.md)
 - [Failing peers made a client throttle its own link](bugs/false-saturation.md)
+- [A series of network faults made an operation slow](bugs/series-of-faults.md)
+- [Leaders stepped down just before their answers arrived](bugs/late-answers-to-a-leader.md)
+- [A corrupt entry that only a copy log had stopped all reads](bugs/corrupt-pinned-entry.md)
 - [`lost` can be false after the root and a volume have left the same three nodes (open)](bugs/false-lost.md)
 - [`umount` right after `close` ended the mount with `unknown_outcome`](bugs/false-unknown-outcome-after-umount.md)
 - [`syncfs` saved nothing on a kernel without `CONFIG_BLK_DEV_WRITE_MOUNTED`](bugs/fuseblk-refused-beside-writer.md)

@@ -48,3 +48,9 @@ Nothing was tried for the two takeovers on overloaded CPUs.
 This was designed, and not built. The export could sample the length of its socket's queue, and so learn when each request arrived. It would deduct the wait from the request's 8 s.
 A read that had waited through a fault of 5 s would then get `EIO` in a failover of 3 s that it survives today, and a write would end the attachment. The export also cannot tell an outage from a slow link, where such a deduction fails requests whose queue moves.
 So the change would replace a late answer after two faults by errors after smaller ones. The library likewise restarts the 8 s of a queued operation when the one before it is answered.
+
+## The same wait, for the leases of 0.4.0
+
+In seed 2005563 of the simulator at `4a1d4e0f`, a takeover moved the leadership to a replica that had just finished a copy pass. Before the finalization, such a replica cannot know whether a leader of 0.4.0 has
+granted leases, so it delayed the successor's first write by 1.75 s. At that feature level, a takeover now also leaves the leader where it is if a reader has renewed in the last 4.25 s.
+The test is `WriterLocalityOfTakeover.*`.

@@ -22,3 +22,9 @@ An overdue renewal that no member has answered now first opens links to two memb
 
 With both changes, the delegate of a job that also writes a volume made 61 connection attempts in 12 s while the replicas dropped all packets. The earlier bound for eight idle jobs was 24.
 The delegate now makes no call in that case. Its own attempts alternate between a voter and the same voter through one proxy, so it still has one connection at most.
+`RenewalsThroughProxy.TryOnePathAtATimeWhileTheGroupIsSilent` counts those attempts.
+
+## Reads had the same gap
+
+A read or a write found no proxy either if the client was cut from all three replicas, and its only other link was to its own machine. It failed with `no_quorum`.
+A channel that no member has answered for a second now opens the same two links. The test is `ProxySelection.ConnectsToTheMembersOfAnotherVolume`.

@@ -1,5 +1,7 @@
 # Failing peers made a client throttle its own link
 
+[A later entry](series-of-faults.md) fixes what this one leaves open.
+
 **Found by.** The project's simulator, in seeds 7660, 15218 and 59891 at `4f265de`. It is also the cause that [late-timeouts.md](late-timeouts.md) left open.
 
 **Symptom.** A read took 11.2, 10.0 and 18.5 s.

@@ -14,7 +14,8 @@ namespace ramvol {
 // move in the queue in which the call waits (docs/design/renewals.md).
 //
 // Any fault leaves a short backlog. So a call outlasts the failover bound only if it has spent
-// kMinQueueTime in such a queue by then. From there on it waits until the progress stops.
+// kMinQueueTime in such a queue by then for each of its reconnections, and twice the time since its
+// last progress. From there on it waits until the progress stops.
 class CallClock {
  public:
   explicit CallClock(Duration timeout) : timeout_(timeout) {}
@@ -68,8 +69,10 @@ class CallClock {
     const Duration age = now - time.start_time;
     const Duration queue_time = is_attachment_live ? queue_time_ - time.queue_time : Duration{};
     if (age >= timeout_ + client_tuning::kMaxTimeoutGrace && !time.is_deferred) {
-      if (queue_time < client_tuning::kMinQueueTime || get_answer_age(now) >= kMaxAnswerInterval ||
-          target_count_ - time.target_count > client_tuning::kMaxDeferredTargetCount) {
+      const std::uint64_t target_count = target_count_ - time.target_count;
+      if (target_count > client_tuning::kMaxDeferredTargetCount ||
+          queue_time < std::max(static_cast<int>(target_count), 1) * client_tuning::kMinQueueTime ||
+          queue_time < 2 * (now - progress_time_) || get_answer_age(now) >= kMaxAnswerInterval) {
         return true;
       }
       time.is_deferred = true;

@@ -424,6 +424,10 @@ void Channel::tick() {
   reads_.check_timeouts(now);
   if (target_.start_route_lookup(now)) {
     look_up_route();
+    // The members are each other's only proxies while the client has no other link.
+    if (has_outage() && !clock_.has_member_answered()) {
+      dispatcher_.connect_to_proxies(route_);
+    }
   }
 }
 

@@ -30,6 +30,11 @@ void CongestionLimit::record_round_trip(Duration round_trip_time, Time now) {
                      ? tuning_.max_floor_bytes
                      : std::min(floor_bytes_ + floor_bytes_ / tuning_.floor_growth_divisor,
                                 tuning_.max_floor_bytes);
+  // Most of what is in flight on a long path is in no buffer, so the minimum keeps its rate there.
+  constexpr int kMaxPathFactor = 8;
+  const auto path_factor =
+      std::min<Duration::rep>(get_target() / tuning_.target_delay, kMaxPathFactor);
+  floor_bytes_ = std::max(floor_bytes_, tuning_.min_budget_bytes * path_factor);
   limit_bytes_ = std::max(limit_bytes_, floor_bytes_);
   const double load =
       to_seconds(round_trip_time - base_delay_) / to_seconds(get_target() - base_delay_);
@@ -45,7 +50,8 @@ void CongestionLimit::record_round_trip(Duration round_trip_time, Time now) {
     step_bytes = std::min(
         step_bytes, static_cast<std::uint64_t>(static_cast<double>(slow_step_bytes) * (1 - load)));
   }
-  limit_bytes_ = std::min(limit_bytes_ + step_bytes, tuning_.max_budget_bytes);
+  limit_bytes_ =
+      std::max(std::min(limit_bytes_ + step_bytes, tuning_.max_budget_bytes), floor_bytes_);
 }
 
 // After a sudden loss of capacity, the limit falls at once to about what the link still carries.

@@ -209,6 +209,7 @@ void FlowController::handle_status(Peer& peer, const FlowStatus& status) {
     peer.transfer_time = runtime_.get_time();
   }
   if (moved_bytes > 0 && !peer.is_local) {
+    peer.recent_bytes += moved_bytes;
     remote_transfer_time_ = peer.transfer_time;
   }
   limit_.record_arrival(peer.is_local ? 0 : std::min(moved_bytes, tuning_.max_budget_bytes));
@@ -323,11 +324,25 @@ void FlowController::record_dropped_payload(ConnectionId connection_id) {
   }
 }
 
+// A full buffer drops packets in proportion to their number. So with few peers, a loss is that of
+// another path if a different connection has carried more since the previous loss.
+bool FlowController::has_busier_peer(const Peer& peer) const {
+  return std::ssize(remote_peers_) < tuning_.min_attribution_peer_count &&
+         std::ranges::any_of(
+             remote_peers_,
+             [&](const Peer* other) {
+               return other->recent_bytes > peer.recent_bytes && !other->input.is_silent;
+             });
+}
+
 void FlowController::record_lost_ping(const Peer& peer, Time now) {
-  if (has_loss_evidence(peer) && attribute_loss(peer, now)) {
+  if (!has_busier_peer(peer) && has_loss_evidence(peer) && attribute_loss(peer, now)) {
     limit_.record_lost_ping(remote_peers_.size(), now);
   } else {
     limit_.record_unattributed_loss(now);
+  }
+  for (Peer* other : remote_peers_) {
+    other->recent_bytes = 0;
   }
 }
 

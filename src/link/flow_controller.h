@@ -127,6 +127,7 @@ class FlowController {
     std::vector<std::byte> chunks;  // The start of the next payload.
     bool is_paused = false;
     Time transfer_time{};  // When a backlog began, or payload bytes last arrived at either end.
+    std::uint64_t recent_bytes = 0;  // Of payloads, since any connection last lost a ping.
 
     FlowStatus sent_status;
     FlowStatus received_status;
@@ -149,6 +150,7 @@ class FlowController {
   void send_status(Peer& peer, Time now);
   void handle_status(Peer& peer, const FlowStatus& status);
   void handle_pong(Peer& peer);
+  [[nodiscard]] bool has_busier_peer(const Peer& peer) const;
   [[nodiscard]] bool has_loss_evidence(const Peer& peer) const;
   // Records a loss on the path to `peer`. Returns whether it may be that of this machine's link.
   bool attribute_loss(const Peer& peer, Time now);

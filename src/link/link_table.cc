@@ -648,10 +648,12 @@ void LinkTable::scan_links() {
   bool has_active_link = false;
   std::vector<Link*> idle_links;
   // One link is pinged in each scan. Otherwise a node without load would not notice a full link.
+  // So is each link with a proxy, which must notice a cut of that path within an election timeout.
   ++scan_count_;
   idle_scan_time_ = kNever;
   for (std::size_t index = 0; auto& [node, link] : links_) {
-    if ((index++ == scan_count_ % links_.size() || (flow_.is_congested() && flow_.was_lossy())) &&
+    if ((index++ == scan_count_ % links_.size() || link.path.proxy_address ||
+         (flow_.is_congested() && flow_.was_lossy())) &&
         link.idle_scan_count <= link_tuning::kMaxReconnectScans) {
       flow_.send_ping(link.connection_id);
     }

@@ -228,10 +228,14 @@ void Leader::check_payload(LogIndex index) {
     return;
   }
   mark_rare_branch("raft.corrupt_log_payload");
-  if (index <= state_.get_commit_index()) {
-    corrupt_index_ = std::max(corrupt_index_, index);
-  } else {
+  if (index > state_.get_commit_index()) {
     must_step_down_ = has_corrupt_tail_ = true;
+  } else if (index > state_.store.copy_log->pinned_index) {
+    // Only a copy log has that entry, and its voter supplies it only while there is no leader.
+    mark_rare_branch("raft.corrupt_pinned_payload");
+    must_step_down_ = true;
+  } else {
+    corrupt_index_ = std::max(corrupt_index_, index);
   }
 }
 

@@ -70,10 +70,11 @@ struct RaftContext {
                                : tuning.election_timeout;
   }
 
-  // Returns how long such a leader keeps its term. On a saturated link its followers wait for
+  // Returns how long such a leader keeps its term. On a lossy link its followers wait for
   // another get_lossy_timeout(), and an answer within that time avoids an election.
   [[nodiscard]] Duration get_step_down_timeout() const {
-    return get_quorum_timeout() + (flow.is_saturated() ? get_lossy_timeout() : Duration::zero());
+    const bool is_lossy = flow.is_saturated() || flow.was_lossy();
+    return get_quorum_timeout() + (is_lossy ? get_lossy_timeout() : Duration::zero());
   }
 
   // Returns the start of a counter whose values exceed those of every earlier daemon.

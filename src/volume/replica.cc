@@ -382,10 +382,15 @@ bool Replica::apply_committed_entries() {
       mark_rare_branch("volume.apply_waits");
       return true;
     }
-    // A new leader restarts every read lease, so its first write can wait for a whole one. A
-    // takeover has already spent its time on the predecessor's attachment.
+    // A new leader restarts every read lease, so its first write can wait for a whole one. So can
+    // that of a replica which has just been copied, for the leases of release 0.4.0. A takeover has
+    // already spent its time on the predecessor's attachment.
+    const VolumeState& state = store_.get_volume_state();
     const bool may_follow_writer =
-        store_.get_volume_state().renewal_index == 0 || !leases_.has_holders();
+        entry.header.kind == EntryKind::kGrant &&
+        (state.renewal_index == 0 ||
+         (!leases_.has_holders() &&
+          create_unknown_digest(state).expiry_time <= entry.header.stamp));
     const std::optional<Verdict> verdict = apply_next_entry(store_, page_guard_, page_budget);
     if (!verdict) {
       context_.raft.runtime.request_poll();

@@ -39,29 +39,6 @@ def test_capped_link_on_a_failing_seed():
     run_capped_link(case=3, seed=245)
 
 
-@mark_known_issue("a series of short cuts can make a healthy link slow",
-                  failure="did not complete within timeout=10 s")
-def test_reads_beside_short_cuts():
-    run_disabled_test("sim_test", "FailingPeers.DISABLED_*")
-
-
-@mark_known_issue("a write does not time out while its data moves slowly", failure="a write of")
-def test_large_write_with_the_minimal_budget():
-    run_disabled_test("sim_test", "DISABLED_RenewalRounds/MinimalBudget.*")
-
-
-@mark_known_issue("a write does not time out while its data moves between faults",
-                  failure="took 1")
-def test_write_beside_a_series_of_crashes():
-    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7984)
-
-
-@mark_known_issue("repeated cuts can cause an election if the leader's clock is far too fast",
-                  failure="get_raft_term(")
-def test_one_way_cuts_with_a_fast_clock():
-    run_disabled_test("sim_test", "OneWayCuts.DISABLED_*")
-
-
 @mark_known_issue("writes wait for the end of a copy once its log is full",
                   failure="writer.write_bytes(")
 def test_writes_beyond_a_full_copy_log():

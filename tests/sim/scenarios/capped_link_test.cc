@@ -153,9 +153,11 @@ class CappedLink : public testing::TestWithParam<CappedLinkParameters> {
   [[nodiscard]] std::uint64_t count_elections() {
     std::uint64_t election_count = 0;
     for (const Job& job : jobs) {
+      const std::uint64_t term_count = get_value(cluster.get_raft_term(job.volume_id)) - 1;
       election_count +=
-          get_value(cluster.get_raft_term(job.volume_id)) - 1 -
-          (job.has_capped_leader ? std::min(handovers.get_count(job.volume_id), 2UL) : 0);
+          term_count - (job.has_capped_leader
+                            ? std::min({handovers.get_count(job.volume_id), 2UL, term_count})
+                            : 0);
     }
     return election_count;
   }
@@ -227,8 +229,7 @@ TEST_P(MinimalBudget, CommitsALargeWriteBeforeALoggedRenewalIsLate) {
 
 INSTANTIATE_TEST_SUITE_P(LoggedRenewals, MinimalBudget,
                          testing::Values(kRenewalRoundFeatureLevel - 1));
-// This is a known issue: only a group with logged renewals gets a larger budget for a late commit.
-INSTANTIATE_TEST_SUITE_P(DISABLED_RenewalRounds, MinimalBudget, testing::Values(kMaxFeatureLevel));
+INSTANTIATE_TEST_SUITE_P(RenewalRounds, MinimalBudget, testing::Values(kMaxFeatureLevel));
 
 // Only the warning of another leader gets through.
 // The parameter is whether the warning reaches the group's followers only through other nodes.

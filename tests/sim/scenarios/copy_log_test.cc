@@ -118,6 +118,22 @@ TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
   finish_copy();
 }
 
+// Node B cannot store those entries, and node C cannot copy their page before it is repaired.
+TEST_F(CopyLog, SuppliesCommittedEntriesThatAreCorruptOnTheLeader) {
+  write_texts_without_node_b();
+  suspend_copy();
+  const std::string_view segment = to_string_view(node_a.get_segment());
+  for (std::size_t offset = 0;
+       (offset = segment.find("text-", offset)) != std::string_view::npos;) {
+    node_a.get_segment()[offset] ^= std::byte{1};
+  }
+  node_b.start_daemon();
+
+  EXPECT_EQ(read_text(7), "text-19");
+  clear_frame_filter();
+  finish_copy();
+}
+
 // If node B had to copy too, the loss of node A would leave no complete replica.
 TEST_F(CopyLog, MakesTheLeaderKeepItsLogForTheSilentVoter) {
   write_texts_without_node_b();

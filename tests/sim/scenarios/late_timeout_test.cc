@@ -64,7 +64,7 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByASingleTransfer) {
 }
 
 TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
-  for (const int target_count : {5, 6}) {
+  for (const int target_count : {0, 1, 2, 5, 6}) {
     CallClock clock(8s);
     clock.record_new_target();  // It precedes the call, so it does not count.
     clock.record_first_call(0s);
@@ -75,7 +75,20 @@ TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueAfterManyReconnections) {
     clock.record_leader_answer(7s, /*is_queue_moving=*/true);
     clock.record_leader_answer(9400ms, /*is_queue_moving=*/true);
 
-    EXPECT_EQ(clock.check_timeout(call, 9500ms), target_count == 6);
+    EXPECT_EQ(clock.check_timeout(call, 9500ms), target_count >= 2);
+  }
+}
+
+TEST(LateTimeoutOfSaturatedClient, IsNotCausedByAQueueThatHasStopped) {
+  for (const int last_progress_seconds : {7, 9}) {
+    CallClock clock(8s);
+    clock.record_first_call(0s);
+    Call call{.request = {.type = RequestType::kRead}, .time = clock.get_time(0s)};
+    for (int seconds = 4; seconds <= 9; ++seconds) {
+      clock.record_leader_answer(seconds * 1s, seconds <= last_progress_seconds);
+    }
+
+    EXPECT_EQ(clock.check_timeout(call, 9500ms), last_progress_seconds == 7);
   }
 }
 
@@ -120,9 +133,11 @@ void read_beside_cuts(Duration cut_duration, Duration timeout) {
 
 TEST(FailingPeers, DoNotStarveTheReadsOfAClient) { read_beside_cuts(1600ms, /*timeout=*/3s); }
 
-// This is a known issue: each pong after such a cut looks like a retransmission on a full link.
-TEST(FailingPeers, DISABLED_DoNotStarveTheReadsOfAClientByShortCuts) {
-  read_beside_cuts(400ms, /*timeout=*/10s);
+// Each pong after such a cut looks like a retransmission on a full link.
+TEST(FailingPeers, DoNotStarveTheReadsOfAClientByShortCuts) {
+  for (const Duration cut_duration : {250ms, 400ms, 700ms}) {
+    read_beside_cuts(cut_duration, /*timeout=*/3s);
+  }
 }
 
 // The reply to the largest read arrives in small chunks, which takes over 20 s.

@@ -333,16 +333,26 @@ class RenewalsThroughProxy : public NodeRenewals, public testing::WithParamInter
     for (const Attachment& reader : readers) {
       reader.get_client().pause_host();
     }
-    const CreateVolumeOptions options{"other", {kMiB}, other_nodes[GetParam() ? 0 : 1]->get_name()};
-    writer = client.start_attach(create_files_volume(options).value().volume_id, /*is_writer=*/true)
-                 .wait_for_result()
-                 .value();
+    writer =
+        client.start_attach(create_other_volume(), /*is_writer=*/true).wait_for_result().value();
     readers.push_back(
         client.start_attach(volume_id, /*is_writer=*/false).wait_for_result().value());
     cluster.advance_time(10s);
   }
 
   void TearDown() override { network.heal_partitions(); }
+
+  // Returns a volume that shares no node with the sealed one.
+  VolumeId create_other_volume() {
+    for (int index = 0;; ++index) {
+      const CreateVolumeOptions options{
+          fmt::format("other{}", index), {kMiB}, other_nodes[GetParam() ? 0 : 1]->get_name()};
+      const VolumeId other_id = create_files_volume(options).value().volume_id;
+      if (std::ranges::find_first_of(replicas, get_voters(other_id)) == replicas.end()) {
+        return other_id;
+      }
+    }
+  }
 
   void cut_from_replicas(const Host& host) {
     for (const SimulatedNode* replica : replicas) {
@@ -375,6 +385,22 @@ TEST_P(RenewalsThroughProxy, HoldATtlThatWasAddedWhileTheDelegateRenewed) {
   cluster.advance_time(30s);
 
   EXPECT_FALSE(is_retired());
+}
+
+// A call would try all voters and proxies at once.
+TEST_P(RenewalsThroughProxy, TryOnePathAtATimeWhileTheGroupIsSilent) {
+  for (SimulatedNode* replica : replicas) {
+    network.isolate_host(*replica);
+  }
+  int attempt_count = 0;
+  network.set_connect_observer(
+      [&](const Host& source, const Host&) { attempt_count += &source == &client ? 1 : 0; });
+
+  cluster.advance_time(15s);
+
+  network.set_connect_observer({});
+  EXPECT_GE(attempt_count, 2);
+  EXPECT_LE(attempt_count, 12);
 }
 
 TEST_F(NodeRenewals, TellTheReadersWhereTheirVolumeHasMoved) {

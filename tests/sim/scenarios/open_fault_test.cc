@@ -111,8 +111,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RepairedPath, testing::Range<std::uint64_t>(1, 1
 
 // The same with cuts in one direction. The leader's clock rate is 1 + `clock_rate_error`, and that
 // of its followers is 1 - `clock_rate_error`.
-void check_one_way_cuts(bool cuts_leader_output, double clock_rate_error) {
-  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+void check_one_way_cuts(bool cuts_leader_output, double clock_rate_error,
+                        std::uint64_t seed_count) {
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     GroupScenario scenario({.seed = seed,
                             .node_count = 3,
                             .network = {.has_retransmission_backoff = true},
@@ -135,12 +136,12 @@ void check_one_way_cuts(bool cuts_leader_output, double clock_rate_error) {
 
 // The follower's frames still pass the proxy, so the leader's link is not silent.
 TEST(OneWayCuts, CauseNoElection) {
-  check_one_way_cuts(/*cuts_leader_output=*/true, /*clock_rate_error=*/0);
+  check_one_way_cuts(/*cuts_leader_output=*/true, /*clock_rate_error=*/0, /*seed_count=*/60);
 }
 
-// This is a known issue: the leader steps down before its follower has left the proxy.
-TEST(OneWayCuts, DISABLED_CauseNoElectionWithAFastClockOnTheLeader) {
-  check_one_way_cuts(/*cuts_leader_output=*/false, /*clock_rate_error=*/0.2);
+// The leader must leave the proxy before it steps down. Few seeds have the worst timing.
+TEST(OneWayCuts, CauseNoElectionWithAFastClockOnTheLeader) {
+  check_one_way_cuts(/*cuts_leader_output=*/false, /*clock_rate_error=*/0.2, /*seed_count=*/360);
 }
 
 }  // namespace

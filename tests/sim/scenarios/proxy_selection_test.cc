@@ -26,6 +26,26 @@ TEST(ProxySelection, PrefersTheMembersOfATokensVolume) {
   }
 }
 
+// The client has a link only to the leader of its other volume, which is on its own machine.
+TEST(ProxySelection, ConnectsToTheMembersOfAnotherVolume) {
+  GroupScenario scenario({.node_count = 6});
+  SimulatedCluster& cluster = scenario.cluster;
+  ASSERT_OK(scenario.writer.write_bytes(0, "data"));
+  const VolumeId other_id = cluster.create_volume({.node_indexes = {3, 4, 5}}).value();
+  const Attachment other_writer =
+      cluster.attach_writer(other_id, {}, {.colocated_node = &cluster.get_node(3)}).value();
+  SimulatedClient& client = other_writer.get_client();
+  const Attachment reader =
+      client.start_attach(scenario.volume_id, /*is_writer=*/false).wait_for_result().value();
+  cluster.advance_time(10s);
+
+  for (const SimulatedNode* node : {&scenario.node_a, &scenario.node_b, &scenario.node_c}) {
+    scenario.network.partition_hosts(client, *node);
+  }
+
+  EXPECT_OK(reader.start_read(0, 4).wait_for_result(10s));
+}
+
 TEST(ProxySelection, GivesACopyTheProxyOfItsLeader) {
   GroupScenario scenario({.node_count = 5});
   SimulatedCluster& cluster = scenario.cluster;

@@ -32,12 +32,17 @@ class SaturatedLeader : public testing::Test, protected GroupScenario {
     write_repeatedly(other_writer);
     cluster.advance_time(1s);
     fill_downlink();
+    wait_for_congestion();
+  }
+
+  virtual void wait_for_congestion() {
     ASSERT_TRUE(cluster.wait_until([this] { return is_saturated; }, 20s));
     cluster.advance_time(1s);
   }
 
   bool is_saturated = false;  // As node_a has last reported.
   bool drops_answers = false;
+  double overflow_probability = 0.1;
 
  private:
   // The pings of these writes show the state of the link.
@@ -56,7 +61,8 @@ class SaturatedLeader : public testing::Test, protected GroupScenario {
   // Foreign traffic delays every packet to node_a, and sometimes overflows the buffer.
   void fill_downlink() {
     LinkQueue& downlink = links_[0].downlink;
-    const Duration delay = random_.draw_boolean(0.1) ? downlink.buffer_time + 1ms : 40ms;
+    const Duration delay =
+        random_.draw_boolean(overflow_probability) ? downlink.buffer_time + 1ms : 40ms;
     const double free_seconds = to_seconds(delay - downlink.get_delay(cluster.get_time()));
     downlink.add_packet(cluster.get_time(), static_cast<std::size_t>(std::max(free_seconds, 0.0) *
                                                                      downlink.bytes_per_second));
@@ -105,6 +111,25 @@ TEST_F(SaturatedLeader, AnswersNoProbeAfterThreeSecondsWithoutAnswers) {
   network.set_packet_editor({});
   EXPECT_TRUE(is_saturated);
   EXPECT_EQ(answer_count, 0);
+}
+
+// Just after a cap, the link is late, but too few losses have shown that it is saturated.
+class DelayedLeader : public SaturatedLeader {
+ protected:
+  DelayedLeader() { overflow_probability = 0; }
+
+  void wait_for_congestion() override { cluster.advance_time(500ms); }
+};
+
+TEST_F(DelayedLeader, KeepsItsTermWithoutAnswersForTwoSeconds) {
+  drops_answers = true;
+  cluster.advance_time(2s);
+  ASSERT_FALSE(is_saturated);
+  drops_answers = false;
+
+  EXPECT_TRUE(write_within_failover("data"));
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_raft_term(volume_id), RaftTerm{1});
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // The leadership moves to the machine of a new writer, at most once and never around a restart.
+#include "sim/cluster/registered_reader.h"
 #include "sim/scenarios/group_scenario.h"
 
 namespace ramvol::sim {
@@ -59,6 +60,31 @@ TEST_F(WriterLocality, DoesNotWaitForAnElectionTimeoutIfTheSuccessorRestartsAsAC
   clear_frame_filter();
   node_b.start_daemon();
   EXPECT_OK(successor.start_write(0, "data").wait_for_result(150ms));
+}
+
+// Node B has just been copied, so as a leader it would await the leases of release 0.4.0.
+TEST(WriterLocalityOfTakeover, DoesNotDelayTheFirstWriteBesideAReader) {
+  GroupScenario scenario({.tuning = {.max_retained_pages = 8}, .feature_level = kMinFeatureLevel});
+  SimulatedCluster& cluster = scenario.cluster;
+  RegisteredReader reader(cluster.attach_reader(scenario.volume_id).value(), /*stream_id=*/1);
+  scenario.partition_from_peers(scenario.node_b);
+  ASSERT_OK(scenario.writer.write_bytes(0, std::string(64 * kKiB, 'x')));
+  scenario.network.isolate_host(scenario.writer.get_client());
+  cluster.advance_time(8s);
+  reader.renew_lease();
+  scenario.network.heal_partitions();
+  scenario.network.isolate_host(scenario.writer.get_client());
+
+  const Attachment successor =
+      cluster.attach_writer(scenario.volume_id, 5s, {.colocated_node = &scenario.node_b}).value();
+  const LogIndex index = successor.write_bytes(0, "data").value().log_index;
+  const auto is_current =
+      successor.get_client().start_operation<bool>([&](Callback<bool> callback) {
+        successor.get_volume_io()->get_reader_session_io()->await_readers({0, index, index},
+                                                                          std::move(callback));
+      });
+
+  EXPECT_TRUE(is_current.wait_for_result().value());
 }
 
 }  // namespace
