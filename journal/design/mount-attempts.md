@@ -71,3 +71,23 @@ The last build was not kept, because it slows every job that reads. Seconds for 
 
 A caller no longer computes while its next pages arrive, and on a real network each of those 512 ranges would take its own round trip. The hang was seen in 1 of 940 kills under a load made for it, and loses nothing.
 A thread with its own copy of the device also [kept a crashed mount alive](../bugs/crashed-mount-never-exits.md) once.
+
+## Calls that take over 10 s
+
+The commit "Try one deadline for each call, and an earlier error for a slow reader" has these two attempts, with the tests that show what they broke. Each result is one run.
+
+| Fault | Attempt | Its own test | What it broke |
+|---|---|---|---|
+| A call waits for two outages in a row | After a query has waited for 1 s, remember its start and its thread's registers. Fail a later query of that thread 9.5 s after that start, if /proc shows the same registers | Passes | A loop of `fstat` calls has the same registers each time. After an outage of 3 s, and 6 s of successful calls, one got `EIO` after waiting for 0.49 s. Without the attempt that loop has no error |
+| A reader that checkpoints overtake on a slow link gets its `EIO` late | Count a load for up to 10 s for each MB of its checkpoint, in place of 2 s | Passes | With a checkpoint of 1 MiB, one outage of 6 s failed the call again, which is [a fixed bug](../bugs/outage-counted-as-reloads.md) |
+
+The first attempt fails a call that a failover may only delay, because neither FUSE nor /proc shows where a call such as `stat` ends.
+It covers no change either. A change that fails with `EIO` ends its mount, so one deadline would fail a whole job in an outage that it survives today. The history test therefore still excuses such late calls.
+
+Nothing was built for these three:
+
+| Fault | Why |
+|---|---|
+| Before Linux 7.3, `ENOSPC` in a cached hole fails the mount if no probe can map the file | The mount must know whether the write has locked its last page. A notification shows that only by blocking, which a preempted holder of the lock causes too. If the file were only marked as incomplete, its mappings would keep the refused bytes. Both trade a failure for a wrong answer |
+| A reader's own reads delay its lease on a slow link | The journal would need a connection of its own, and the losses of a full link [would still delay a report](../bugs/report-behind-large-reads.md) |
+| A killed caller of another PID namespace stays for 8 s | Its requests have no thread id, and `FUSE_INTERRUPT` does not name the signal. An error for every interrupt would give `EINTR` to programs that only handle a signal |

@@ -116,7 +116,7 @@ MutableBytes FuseSession::receive_request(fuse_buf& buffer) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
   withdrawals_.record_request(header.opcode, header.unique);
   const MutableBytes request(static_cast<std::byte*>(buffer.mem), header.len);
-  interrupted_requests_.record_request(request, loop_.get_time());
+  interrupted_requests_.record_request(request);
   return request;
 }
 
@@ -185,10 +185,9 @@ void FuseSession::end_killed_requests() {
   for (const WaitingRequest& request :
        interrupted_requests_.find_killed_requests(loop_.get_time())) {
     if (request.is_query) {
-      interrupted_requests_.record_reply(request.request_id, loop_.get_time());
-      const fuse_out_header reply{.len = sizeof(reply),
-                                  .error = request.is_late ? -EIO : -EINTR,
-                                  .unique = request.request_id};
+      interrupted_requests_.record_reply(request.request_id);
+      const fuse_out_header reply{
+          .len = sizeof(reply), .error = -EINTR, .unique = request.request_id};
       std::ignore = write(get_descriptor(), &reply, sizeof(reply));
     } else if (kill_handler_) {
       kill_handler_(request.thread_id);
@@ -292,7 +291,7 @@ ssize_t FuseSession::write_reply(int descriptor, iovec* parts, int part_count, v
                 sizeof(seconds));
   }
   const std::uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
-  self.interrupted_requests_.record_reply(request_id, self.loop_.get_time());
+  self.interrupted_requests_.record_reply(request_id);
   if (self.filter_ != nullptr) {
     self.filter_->record_reply(request_id);
   }

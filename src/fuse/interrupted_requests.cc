@@ -13,7 +13,6 @@ namespace {
 // acknowledged.
 constexpr Duration kFirstCheckDelay = 1s;
 constexpr Duration kCheckInterval = 250ms;
-constexpr Duration kCallTimeout = 9500ms;
 
 bool is_query(std::uint32_t opcode, Bytes body) {
   switch (opcode) {
@@ -34,7 +33,7 @@ bool is_query(std::uint32_t opcode, Bytes body) {
 
 }  // namespace
 
-void InterruptedRequests::record_request(Bytes request, Time now) {
+void InterruptedRequests::record_request(Bytes request) {
   const auto header = load_record<fuse_in_header>(request);
   const Bytes body = request.subspan(sizeof(header));
   if (header.opcode == FUSE_INTERRUPT) {
@@ -45,17 +44,7 @@ void InterruptedRequests::record_request(Bytes request, Time now) {
   } else if (header.pid != 0 && header.opcode != FUSE_FORGET &&
              header.opcode != FUSE_BATCH_FORGET && header.opcode != FUSE_NOTIFY_REPLY) {
     requests_[header.unique] = {header.unique, static_cast<pid_t>(header.pid),
-                                is_query(header.opcode, body), now};
-    if (const auto slow = slow_calls_.find(static_cast<pid_t>(header.pid));
-        slow != slow_calls_.end() && is_query(header.opcode, body)) {
-      if (now < slow->second.start_time + kCallTimeout) {
-        requests_[header.unique].is_late = true;
-        check_times_[header.unique] =
-            std::max(slow->second.start_time + kCallTimeout, now + kCheckInterval);
-      } else {
-        slow_calls_.erase(slow);
-      }
-    }
+                                is_query(header.opcode, body)};
     // An exiting process closes its files after it has taken its signal, so no interrupt follows.
     if (header.opcode == FUSE_FLUSH) {
       check_times_.try_emplace(header.unique, kNever);
@@ -63,14 +52,7 @@ void InterruptedRequests::record_request(Bytes request, Time now) {
   }
 }
 
-void InterruptedRequests::record_reply(std::uint64_t request_id, Time now) {
-  if (const auto entry = requests_.find(request_id);
-      entry != requests_.end() && entry->second.is_query &&
-      now >= entry->second.start_time + kFirstCheckDelay) {
-    const pid_t thread_id = entry->second.thread_id;
-    slow_calls_.try_emplace(thread_id,
-                            SlowCall{entry->second.start_time, read_system_call(thread_id)});
-  }
+void InterruptedRequests::record_reply(std::uint64_t request_id) {
   requests_.erase(request_id);
   check_times_.erase(request_id);
 }
@@ -83,9 +65,7 @@ std::vector<WaitingRequest> InterruptedRequests::find_killed_requests(Time now) 
     } else if (check_time <= now) {
       check_time = now + kCheckInterval;
       if (const WaitingRequest& request = requests_.at(request_id);
-          is_thread_killed(request.thread_id) ||
-          (request.is_late &&
-           slow_calls_[request.thread_id].call == read_system_call(request.thread_id))) {
+          is_thread_killed(request.thread_id)) {
         killed_requests.push_back(request);
       }
     }

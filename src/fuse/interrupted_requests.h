@@ -14,7 +14,6 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "fuse/thread_state.h"
 
 namespace ramvol {
 
@@ -23,15 +22,13 @@ struct WaitingRequest {
   pid_t thread_id = 0;
   // It changes nothing, locks no page, and its reply gives the kernel nothing to release.
   bool is_query = false;
-  Time start_time;
-  bool is_late = false;
 };
 
 class InterruptedRequests {
  public:
   // Call it for each request, in the order of reading.
-  void record_request(Bytes request, Time now);
-  void record_reply(std::uint64_t request_id, Time now);
+  void record_request(Bytes request);
+  void record_reply(std::uint64_t request_id);
 
   // Returns the requests of killed threads. One that stays unanswered is returned again later.
   std::vector<WaitingRequest> find_killed_requests(Time now);
@@ -39,12 +36,6 @@ class InterruptedRequests {
   [[nodiscard]] Time get_next_check_time() const;
 
  private:
-  struct SlowCall {
-    Time start_time;
-    std::optional<SystemCall> call;
-  };
-
-  absl::flat_hash_map<pid_t, SlowCall> slow_calls_;
   absl::flat_hash_map<std::uint64_t, WaitingRequest> requests_;
   // By the id of an interrupted request. kNever until the first call of find_killed_requests().
   absl::btree_map<std::uint64_t, Time> check_times_;

@@ -198,9 +198,7 @@ Result<bool> JournalReader::apply_metadata(const ActiveRead& read, const ReadRes
 
 Result<bool> JournalReader::restart_load(const Superblock& superblock) {
   const Time now = channel_.get_time();
-  const Duration duration = std::min<Duration>(
-      now - std::exchange(load_time_, now),
-      std::max<Duration>(kMaxCountedLoadTime, 10us * state_.superblock.checkpoint_bytes));
+  const Duration duration = std::min(now - std::exchange(load_time_, now), kMaxCountedLoadTime);
   reload_duration_ = load_count_++ == 0 ? Duration::zero() : reload_duration_ + duration;
   if (reload_duration_ >= kReloadTimeout) {
     return make_error(ErrorCode::kSystem,

@@ -146,8 +146,8 @@ TEST_F(CheckpointTest, FailsNoCallOfAReaderThatAnOutageHasDelayed) {
   reader.file_system.get_status({}, kRootInodeId,
                                 [&](const auto& status) { error = get_error(status); });
   for (std::uint64_t step = 1; step < 100 && !error; ++step) {
-    const Superblock superblock = make_superblock(kBaseFormatVersion, step < 20 ? 2 * step : 0,
-                                                  /*checkpoint_bytes=*/step < 20 ? kMiB : 0);
+    const Superblock superblock =
+        make_superblock(kBaseFormatVersion, step < 20 ? 2 * step : 0, /*checkpoint_bytes=*/0);
     volume.overwrite_bytes(kSuperblockStreamId, 0, get_record_bytes(superblock));
     reader.advance_time(step == 5 ? 6s : 10ms);
     volume.run_step();
