@@ -25,8 +25,8 @@ def test_readahead_keeps_no_space_of_a_closed_temporary_file(cluster):
         first = os.open(writer.path / "first", os.O_RDONLY)
         (writer.path / "first").unlink()
         with cluster.pause_daemons(*cluster.get_replica_nodes("files")):
-            os.posix_fadvise(first, 0, READAHEAD_BYTES, os.POSIX_FADV_WILLNEED)
-            os.close(first)
+            executor.submit(os.posix_fadvise, first, 0, READAHEAD_BYTES, os.POSIX_FADV_WILLNEED)
+            executor.submit(os.close, first)
             allocation = executor.submit(os.posix_fallocate, second.fileno(), 0, MIB)
             wait([allocation], timeout=0.2)
         allocation.result()
