@@ -1,4 +1,4 @@
-"""The kernel's readahead keeps files open and pages locked until the mount replies."""
+"""The kernel's readahead must not keep a closed file open, or lock pages without a bound."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor, wait

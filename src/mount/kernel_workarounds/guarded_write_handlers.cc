@@ -25,10 +25,7 @@ void guard_capability_query(const FuseRequest& request, InodeId inode_id) {
     loader.prepare_change(inode_id, request.get_thread_id(),
                           [=, &loader] { loader.await_store(inode_id, reply); });
   };
-  mount.active_reads.await_orphan_reads(
-      mount.file_system->get_tree(),
-      [=, &mount] { mount.file_probes->run_between_drops(inode_id, load_page); },
-      /*excluded_id=*/inode_id);
+  mount.file_probes->run_between_drops(inode_id, load_page);
 }
 
 void handle_guarded_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name,

@@ -1,19 +1,13 @@
 // The FUSE_READ requests that a writer has not answered yet.
-//
-// The kernel's readahead keeps its file open after the last close. An unlinked file that is open
-// keeps its space, so the removal of a name returns, and a change of another file's data begins,
-// only once those requests are answered. The kernel has then queued FUSE_RELEASE, ahead of the
-// caller's next request.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "fs/tree/file_tree.h"
+#include "fs/file_types.h"
 
 namespace ramvol {
 
@@ -34,20 +28,7 @@ class ActiveReads {
     }
   }
 
-  [[nodiscard]] bool has_orphan_reads(const FileTree& tree, InodeId excluded_id) const {
-    return std::ranges::any_of(reads_, [&](const auto& entry) {
-      return entry.second.inode_id != excluded_id &&
-             tree.get_orphan_ids().contains(entry.second.inode_id);
-    });
-  }
-
-  // Calls `callback` once the present reads of the orphans of `tree` have ended.
-  void await_orphan_reads(const FileTree& tree, std::function<void()> callback,
-                          InodeId excluded_id = 0) {
-    await_reads([&](InodeId id) { return id != excluded_id && tree.get_orphan_ids().contains(id); },
-                std::move(callback));
-  }
-
+  // Calls `callback` once the present reads of the selected inodes have ended.
   void await_reads(const std::function<bool(InodeId)>& is_awaited, std::function<void()> callback) {
     if (reads_.empty()) {
       callback();

@@ -64,17 +64,12 @@ void protect_link_count(const FuseRequest& request, const EntryName& entry) {
   }
 }
 
-void reply_to_removal(FuseRequest request, const FileStatus& /*status*/) {
-  get_writer(request).active_reads.await_orphan_reads(request.get_file_system().get_tree(),
-                                                      [request] { request.reply_error(0); });
-}
-
 template <bool kIsDirectory>
 void handle_remove(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
   const FuseRequest request(handle);
   protect_link_count(request, {parent_id, name});
   request.get_file_system().remove_entry(request.get_caller(), {parent_id, name}, kIsDirectory,
-                                         request.make_callback(reply_to_removal));
+                                         request.make_callback(&FuseRequest::reply_success));
 }
 
 void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
@@ -82,7 +77,7 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   const FuseRequest request(handle);
   protect_link_count(request, {target_parent_id, target_name});
   rename_entry(request, {source_parent_id, source_name}, {target_parent_id, target_name}, flags,
-               request.make_callback(reply_to_removal));
+               request.make_callback(&FuseRequest::reply_success));
 }
 
 }  // namespace
