@@ -15,11 +15,15 @@ DURATION_SECONDS = 20
 MIX_MEAN_BYTES = 184 * 1024
 
 
+def get_handed_over_ids(cluster):
+    text = "".join((cluster.directory / f"{name}.log").read_text() for name in cluster.anchors)
+    return set(re.findall(r"volume_id=(\d+) \S+ campaigns by transfer", text))
+
+
 def count_elections(cluster):
     """Leave out the first handover of each volume."""
     volumes = cluster.run_json("volume", "list")
-    text = "".join((cluster.directory / f"{name}.log").read_text() for name in cluster.anchors)
-    handed_over_ids = set(re.findall(r"volume_id=(\d+) \S+ campaigns by transfer", text))
+    handed_over_ids = get_handed_over_ids(cluster)
     return sum(
         volume["raft_term"] - 1 - (str(volume["volume_id"]) in handed_over_ids)
         for volume in volumes
@@ -64,7 +68,9 @@ def test_saturated_link_causes_no_error_or_election(
     report = json.loads(load.communicate(timeout=120)[0])
 
     assert (report["errors"], report["violations"], election_count) == ({}, {}, 0)
-    assert report["unsent_count"] > 0, "the load did not saturate the link"
+    # The load can catch up once the saturated node has handed all of its volumes over.
+    assert report["unsent_count"] > 0 or len(get_handed_over_ids(cluster)) >= volume_count, (
+        "the load did not saturate the link")
 
 
 def repeat_until_error(operation, *arguments):
