@@ -110,7 +110,12 @@ def list_runtime_libraries(path: Path) -> list[str]:
 
 def get_nbdkit_command(plugin_path: Path) -> list[str]:
     # nbdkit is not instrumented, so it must load those libraries before the plugin.
-    return ["/usr/bin/env", f"LD_PRELOAD={':'.join(list_runtime_libraries(plugin_path))}", "nbdkit"]
+    libraries = list_runtime_libraries(plugin_path)
+    if len(libraries) > 1:
+        # Constructors run in reverse order. If that of p11-kit ran first, the sanitizer would start
+        # inside newlocale() and corrupt glibc's locale lock, on which nbdkit's exit then hangs.
+        libraries.insert(1, "libp11-kit.so.0")
+    return ["/usr/bin/env", f"LD_PRELOAD={':'.join(libraries)}", "nbdkit"]
 
 
 @contextlib.contextmanager
