@@ -336,6 +336,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A killed writer never exited (partly open)](bugs/killed-writer-never-exited.md)
 - [A server that the command had killed failed the job](bugs/slow-exit-of-killed-server.md)
 - [A sleeping or failed background process left a partial output (partly open)](bugs/background-process-left-partial-output.md)
+- [A staged output was published after a late writer got `ENOSPC` (partly open)](bugs/late-writer-missed-enospc.md)
 - [A handler for SIGTERM excused any later exit with 143](bugs/handler-excused-exit-143.md)
 - [A change through `timeout` did not count for its script](bugs/change-behind-process-group.md)
 - [The end of a container killed a writer, and its output was published (partly open)](bugs/container-killed-writer.md)

@@ -16,4 +16,5 @@
 
 - `(write; exit 1) & wait` leaves no trace: the shell reaps the process. Even with its exit code, `run` could not tell it from `(write; exit 1) || true`, which must succeed.
 - A detached process that has changed nothing is, call for call, an idle `ssh-agent` until it wakes.
-- A tmpfs counts no refusals, so an `ENOSPC` is seen only in a process that has a counter. An outside process that starts after the command's exit makes its call before `run` has read its first event, and io_uring makes no system call that fails.
+- A tmpfs counts no refusals, so an `ENOSPC` is seen only in a process that has a counter. [A later fix](late-writer-missed-enospc.md) gives one to more processes.
+- An independent tester ran the mount of a job with several steps in a PID namespace of its own, and `unmount --publish` missed 8 of 8 sleeping or killed writers outside it. FUSE and fanotify both give 0 as the id of such a process, so neither the mount nor `unmount` can know it. To refuse after each such change would refuse every publication there.

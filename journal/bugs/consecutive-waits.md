@@ -54,3 +54,9 @@ So the change would replace a late answer after two faults by errors after small
 In seed 2005563 of the simulator at `4a1d4e0f`, a takeover moved the leadership to a replica that had just finished a copy pass. Before the finalization, such a replica cannot know whether a leader of 0.4.0 has
 granted leases, so it delayed the successor's first write by 1.75 s. At that feature level, a takeover now also leaves the leader where it is if a reader has renewed in the last 4.25 s.
 The test is `WriterLocalityOfTakeover.*`.
+
+## Starting queued NBD reads during a stall
+
+This was built instead. While only reads are open, and none has completed for 0.5 s, a connection starts up to 32 MiB of them instead of 4 MiB. So they wait for the first outage together, and no request fails that succeeded before.
+The test's read behind 8 MiB now ends in time. The cost is up to 28 MiB more memory for each connection after an outage, or on a slow link.
+A read behind 32 MiB can still wait twice, and that case of the test is expected to fail. So can a write: it would gain nothing, because the library restarts its timeout anyway.

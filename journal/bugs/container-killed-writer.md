@@ -21,7 +21,7 @@
 **The first version** also removed `--die-with-parent` from the recipe, so that bwrap waits for the compressor. A second tester showed that bwrap's first process then hid that writer's failure in 17 of 18 runs, and that an idle daemon failed the job after 30 s. The option is back, and such a failure now counts.
 That tester also found two writers that were not watched, in 10 of 10 runs each: one that `nsenter` had started, and in a job with several steps a container's first process. Both are now.
 Its next round found an orphan that failed before the command's exit, in 20 of 20 runs. That now counts if its parent exits after its first change. The tester's own orphan lost its parent earlier, and **is still missed**: it looks like a child of the first process, whose failure a shell there may have handled. It also found two false refusals of steps. bwrap's first process counted as a killed writer if it had made a mount point, so its kill now counts only with an open file.
-And a tool with threads looked killed about once in 4,000 runs, because `exit_group` leaves SIGKILL pending in its other threads. Only the signals of the whole process are read now. That race has no test.
+And a tool with threads looked killed about once in 4,000 runs, because `exit_group` leaves SIGKILL pending in its other threads. Only the signals of the whole process are read now. `ProcessStatusText.ShowsNoKillDuringTheExitOfAnotherThread` has that state.
 
 The false failure, the descriptor limit and most early orphans were [fixed later](container-writers-unnoticed.md).
 

@@ -78,4 +78,4 @@ The orphaned `sleep` of a killed subshell still fails a job after 30 s. It canno
 ## A writer that was reaped during its record
 
 An independent tester's orphan failed after its `cp` had written a staged output, and 27 of 2,620 such jobs published it. A writer counted as unknown only if `getsid` failed, but it could be reaped between that call and the read of its ancestors.
-Now a writer is unknown whenever that walk meets a process that is gone. The tester's load then published 0 of 1,281. No test in the repository has that race, which needs over a minute of jobs to show.
+Now a writer is unknown whenever that walk meets a process that is gone. The tester's load then published 0 of 1,281. `WriterHistoryRecord.CountsAWriterThatIsReapedMeanwhileForAnyParent` reaps a writer at that point.

@@ -49,7 +49,8 @@ Result<bool> needs_index(ClientStack& stack, VolumeIo& volume) {
 Result<void> write_index(ClientStack& stack, const std::shared_ptr<VolumeIo>& volume) {
   FileSystem file_system(volume, {.get_time = [&] { return stack.get_loop().get_time(); },
                                   .get_wall_time = [] { return Timestamp{std::time(nullptr)}; },
-                                  .reads_index = true});
+                                  .reads_index = true,
+                                  .keeps_root_directory = true});
   if (stack.wait_for_result<void>(
           [&](const auto& callback) { file_system.load_metadata(callback); })) {
     std::ignore = stack.wait_for_result<void>(

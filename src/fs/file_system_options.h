@@ -70,6 +70,8 @@ struct FileSystemOptions {
   // The owner of the root directory of a volume or clone that was never written.
   std::uint32_t root_uid = 0;
   std::uint32_t root_gid = 0;
+  // The first writer of a clone or import does not make its root directory private.
+  bool keeps_root_directory = false;
   // See OrphanQueue.
   Duration orphan_grace_period = 30s;
   std::size_t max_old_orphan_count = 50'000;

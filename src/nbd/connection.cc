@@ -13,6 +13,10 @@ namespace {
 // Beyond these, further requests wait in the socket. Unsent replies count as open bytes.
 constexpr std::size_t kMaxOpenRequests = 1024;
 constexpr std::size_t kMaxOpenBytes = 4 * kMiB;
+// A request's timeout begins when it is started, so one in the socket could wait for two outages.
+// The limit is therefore higher while only reads are open, and none has completed for kStallTime.
+constexpr std::size_t kMaxStalledReadBytes = 32 * kMiB;
+constexpr Duration kStallTime = 500ms;
 // While a receive returns this much on average, the next one runs on the connection's thread.
 constexpr std::size_t kMinThreadReceiveBytes = 8 * kKiB;
 constexpr std::size_t kMaxRetainedOutputBytes = 16 * kMiB;
@@ -23,17 +27,26 @@ Connection::Connection(Export& nbd_export, FileDescriptor socket)
     : export_(nbd_export), socket_(std::move(socket)), negotiation_(nbd_export.info, output_) {}
 
 bool Connection::has_capacity() const {
+  const std::size_t max_bytes =
+      export_.loop.get_time() >= get_stall_time() ? kMaxStalledReadBytes : kMaxOpenBytes;
   return !has_input_ended_ && open_request_count_ < kMaxOpenRequests &&
-         open_request_bytes_ + output_.size() - sent_bytes_ < kMaxOpenBytes;
+         open_request_bytes_ + output_.size() - sent_bytes_ < max_bytes;
 }
 
-void Connection::poll() {
+Time Connection::get_stall_time() const {
+  return open_read_count_ > 0 && open_read_count_ == open_request_count_
+             ? progress_time_ + kStallTime
+             : kNever;
+}
+
+Time Connection::poll() {
   finish_receive_on_thread();
   send_output();
   handle_input();
   start_receive_on_thread();
   send_output();
   update_events();
+  return has_capacity() || export_.loop.get_time() >= get_stall_time() ? kNever : get_stall_time();
 }
 
 void Connection::update_events() {
@@ -204,7 +217,9 @@ void Connection::start_request(const Request& request, Bytes payload) {
   }
   const std::size_t byte_count =
       request.command == Command::kRead ? request.length : payload.size();
-  ++open_request_count_;
+  if (open_request_count_++ == 0) {
+    progress_time_ = export_.loop.get_time();
+  }
   open_request_bytes_ += byte_count;
   if (request.command == Command::kRead) {
     start_read(request);
@@ -228,8 +243,10 @@ void Connection::start_read(const Request& request) {
     complete_request(request.cookie, request.length, tl::unexpected(*error));
     return;
   }
+  ++open_read_count_;
   read_blocks(export_.volume, request.offset, request.length,
               [this, cookie = request.cookie, length = request.length](const Result<Bytes>& data) {
+                --open_read_count_;
                 if (!data) {
                   export_.read_backoff.record_failure(data.error(), export_.loop.get_time());
                 }
@@ -239,6 +256,7 @@ void Connection::start_read(const Request& request) {
 
 void Connection::complete_request(std::uint64_t cookie, std::size_t byte_count,
                                   const Result<Bytes>& result) {
+  progress_time_ = export_.loop.get_time();
   --open_request_count_;
   open_request_bytes_ -= byte_count;
   append_reply(cookie, export_.errors.report_result(result), result.value_or(Bytes()));

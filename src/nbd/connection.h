@@ -32,7 +32,8 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
 
   // Sends the queued replies, and resumes the input if they freed capacity. Call it in each poll.
-  void poll();
+  // Returns when it needs the next one.
+  Time poll();
 
   // Returns whether the input has ended, and every request is complete and answered.
   [[nodiscard]] bool is_finished() const {
@@ -48,6 +49,8 @@ class Connection {
   };
 
   [[nodiscard]] bool has_capacity() const;
+  // Returns from when the open reads count as stalled, or kNever.
+  [[nodiscard]] Time get_stall_time() const;
   [[nodiscard]] bool needs_input() const;
   void receive_input();
   void start_receive_on_thread();
@@ -88,7 +91,9 @@ class Connection {
   std::optional<ReceiveThread> receive_thread_;  // Writes to input_, so it is destroyed first.
 
   std::size_t open_request_count_ = 0;
+  std::size_t open_read_count_ = 0;
   std::size_t open_request_bytes_ = 0;
+  Time progress_time_;  // Of the last completion, or of the start of the only open request.
 };
 
 }  // namespace ramvol::nbd

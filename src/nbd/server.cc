@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/error.h"
@@ -41,11 +42,12 @@ Time Server::poll() {
     export_.loop.watch_descriptor(listener_.get(), [this] { accept_connection(); })
         .or_else([this](const Error& error) { pause_accepting(error); });
   }
-  connections_.remove_if([](Connection& connection) {
-    connection.poll();
+  Time poll_time = accept_time_;
+  connections_.remove_if([&poll_time](Connection& connection) {
+    poll_time = std::min(poll_time, connection.poll());
     return connection.is_finished();
   });
-  return accept_time_;
+  return poll_time;
 }
 
 void Server::accept_connection() {

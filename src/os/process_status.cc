@@ -47,7 +47,11 @@ pid_t parse_namespaced_id(std::string_view values) {
 }  // namespace
 
 std::optional<ProcessStatus> read_process_status(pid_t thread_id) {
-  const std::string text = "\n" + read_status_text(std::to_string(thread_id));
+  return parse_process_status(read_status_text(std::to_string(thread_id)));
+}
+
+std::optional<ProcessStatus> parse_process_status(const std::string& file_text) {
+  const std::string text = "\n" + file_text;
   const auto parse_number = [&text](std::string_view name, int base) {
     return parse_status_number(find_status_values(text, name), base);
   };

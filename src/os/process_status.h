@@ -33,5 +33,7 @@ struct ProcessStatus {
 
 // `thread_id` is in the PID namespace of /proc. Returns nothing if the thread is gone.
 std::optional<ProcessStatus> read_process_status(pid_t thread_id);
+// The same for the text of that file.
+std::optional<ProcessStatus> parse_process_status(const std::string& file_text);
 
 }  // namespace ramvol

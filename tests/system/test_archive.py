@@ -113,6 +113,16 @@ def test_only_the_first_writer_of_an_import_takes_its_root_directory(cluster, tm
         assert result.stdout == expected_status, result.stderr
 
 
+def test_seal_keeps_the_root_directory_of_an_import(cluster, tmp_path):
+    archive = create_random_archive(tmp_path / "source", 1, 1)
+    cluster.run("volume", "import", "v", "--size", "8MiB", input=archive)
+    expected_archive = cluster.run("volume", "export", "v").stdout
+
+    cluster.run("volume", "seal", "v")
+
+    assert cluster.run("volume", "export", "v").stdout == expected_archive
+
+
 def test_writable_import_is_unusable_until_its_end_and_yields_to_an_earlier_volume(
     cluster, tmp_path
 ):

@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import select
+import shutil
 import signal
 import subprocess
 import time
@@ -307,3 +308,19 @@ def test_unmount_without_publish_prints_the_warning_of_a_full_cache(cluster):
         with pytest.raises(OSError, match="No space"):
             (directory / "second").write_bytes(bytes(8 * MIB))
         assert re.search(b"warning: .*key=main", cluster.run("unmount", directory).stderr)
+
+
+@requires_root
+@mark_known_issue("the kernel gives a mount no id of a process outside its PID namespace",
+                  failure="assert 0 != 0")
+def test_publish_is_refused_beside_a_writer_of_an_outer_pid_namespace(cluster):
+    directory = cluster.make_path("private")
+    cluster.spawn("--pid", "--fork", "--kill-child", RAMVOL, "mount", "--output", "artifact",
+                  directory, "--size", "8MiB", program=Path(shutil.which("unshare")))
+    wait_until(lambda: is_mounted(directory), "the output was mounted")
+    script = "echo first > $0/a; read line"
+    with subprocess.Popen(["sh", "-c", script, directory], stdin=subprocess.PIPE):
+        wait_until((directory / "a").exists, "the writer had started")
+        result = cluster.run("unmount", directory, "--publish", check=False)
+    cluster.run("unmount", directory, check=False)
+    assert result.returncode != 0

@@ -65,19 +65,20 @@ def test_call_on_a_mount_ends_within_10_s_across_two_outages(cluster, writer, re
             assert call.done()
 
 
-@mark_known_issue("a request in an export's socket can wait for each of two outages in a row",
-                  failure="duration < FAILOVER_SECONDS")
-def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster):
-    cluster.create_volume("v", kind="block", size="8MiB")
+@pytest.mark.parametrize("first_read_mib", [8, pytest.param(32, marks=mark_known_issue(
+    "a request in an export's socket can wait for each of two outages in a row",
+    failure="duration < FAILOVER_SECONDS"))])
+def test_queued_nbd_read_ends_within_10_s_across_two_outages(cluster, first_read_mib):
+    cluster.create_volume("v", kind="block", size=f"{first_read_mib}MiB")
     followers = set(cluster.get_replica_nodes("v")) - {cluster.get_leader("v")}
     with export_volume(cluster, "v", "--read-only") as export:
         connection = export.connect_nbd()
         with cluster.pause_daemons(*followers):
             start_time = time.monotonic()
-            connection.aio_pread(nbd.Buffer(8 << 20), 0)
+            connection.aio_pread(nbd.Buffer(first_read_mib << 20), 0)
             connection.aio_pread(nbd.Buffer(1), 0)
             time.sleep(5)
-        # The export starts the second read only after it has sent most of the first reply.
+        # If the second read is still in the socket, it starts once most of the first reply is sent.
         assert select.select([connection.aio_get_fd()], [], [], 30)[0]
         with cluster.pause_daemons(*followers):
             while connection.aio_in_flight() > 0:

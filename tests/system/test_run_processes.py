@@ -11,6 +11,7 @@ import shutil
 import signal
 import termios
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -155,6 +156,21 @@ def test_job_fails_if_a_link_in_its_path_was_replaced(home, change, expected_cod
     result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
     assert result.returncode == expected_code, result.stderr
     assert (b"was replaced" in result.stderr) == bool(expected_code)
+
+
+@requires_root
+@mark_known_issue("an overflow of inotify's queue counts as a rename", failure="was moved")
+def test_paused_job_survives_many_changes_beside_a_link_in_its_path(home):
+    change_count = int(Path("/proc/sys/fs/inotify/max_queued_events").read_text()) + 1
+    script = f"""
+    {AS_NOBODY} mkdir first; ln -s first link
+    {AS_NOBODY} ./ramvol run --config config --volume job:link/mount_point -- sh -c '
+        RUN_ID=${{RAMVOL_JOB_IDS%%.*}}; kill -STOP $RUN_ID
+        perl -e "for (1..{change_count // 2 + 1}) {{ mkdir q(other); rmdir q(other) }}"
+        kill -CONT $RUN_ID'
+    """
+    result = run_command(*PROVIDE_FUSE, "sh", "-ec", script, cwd=home, check=False)
+    assert result.returncode == 0, result.stderr
 
 
 @requires_root

@@ -1,5 +1,6 @@
 """An output of root is a local tmpfs, which is imported when the job has succeeded."""
 
+import contextlib
 import errno
 import json
 import os
@@ -291,17 +292,37 @@ def test_refused_allocation_outside_the_job_prevents_the_publication(cluster, di
     assert job.process.wait(60) == 1
 
 
-@mark_known_issue(
-    "no counter of ENOSPC is attached to a writer that starts after the command",
-    failure="assert 0 == 1",
-)
-def test_refused_allocation_of_a_late_outside_writer_prevents_the_publication(cluster, directory):
+def has_open_gate(process):
+    """It has a fanotify mark for FAN_OPEN_PERM from its command's exit on."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(" mask:10000 " in path.read_text()
+                   for path in Path(f"/proc/{process.pid}/fdinfo").iterdir())
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 3], ids=["quiet-period", "freeze"])
+def test_refused_allocation_of_a_late_outside_writer_prevents_the_publication(
+    cluster, directory, delay_seconds
+):
     job = WaitingJob(cluster, directory)
     with subprocess.Popen(["sh", "-c", "cat > file"], cwd=directory, stdin=subprocess.PIPE):
         wait_until((directory / "file").exists, "the first writer had started")
         job.process.stdin.close()
-        time.sleep(1)  # Nothing shows when the job has seen its command's exit.
+        wait_until(lambda: has_open_gate(job.process), "the job had seen its command's exit")
+        time.sleep(delay_seconds)
         run_command("fallocate", "--length", "1T", directory / "large", check=False)
+
+    assert (job.process.wait(60), "ENOSPC" in job.log_path.read_text()) == (1, True)
+
+
+@mark_known_issue("an outside process that has changed nothing has no counter of ENOSPC",
+                  failure="assert 0 == 1")
+def test_refused_first_change_of_an_outside_writer_prevents_the_publication(cluster, directory):
+    job = WaitingJob(cluster, directory, ("sh", "-c", "touch $0/file; echo ready; cat", directory))
+    with (directory / "file").open("r+b") as file:
+        job.process.stdin.close()
+        wait_until(lambda: has_open_gate(job.process), "the job had seen its command's exit")
+        with assert_errno(errno.ENOSPC):
+            os.posix_fallocate(file.fileno(), 0, 1 << 40)
 
     assert job.process.wait(60) == 1
 

@@ -87,7 +87,7 @@ JournalWriter::JournalWriter(VolumeChannel& channel, const FileSystemOptions& op
                                                  {count_pages(state_.journal_bytes), kEndPage})}});
       update_usage_record();  // The replicas distrust the record of an earlier writer.
     }
-    if ((inherits_checkpoint() || epoch == kImportEpoch) &&
+    if ((inherits_checkpoint() || epoch == kImportEpoch) && !options_.keeps_root_directory &&
         state_.journal_bytes == state_.superblock.get_min_journal_bytes()) {
       restrict_inherited_root();
     }

@@ -23,14 +23,19 @@ std::string read_file_handle(const FileDescriptor& file) {
 
 }  // namespace
 
-Result<std::unique_ptr<OpenGate>> OpenGate::create(EventLoop& loop, int root) {
+Result<std::unique_ptr<OpenGate>> OpenGate::create(EventLoop& loop, int root, Observer observer) {
   FileDescriptor group(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK,
                                      O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!group.is_valid() || fanotify_mark(group.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM,
-                                         FAN_OPEN_PERM, root, ".") != 0) {
+  if (!group.is_valid() ||
+      fanotify_mark(
+          group.get(),
+          FAN_MARK_ADD | FAN_MARK_MOUNT | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY,
+          FAN_OPEN_PERM, root, ".") != 0 ||
+      fanotify_mark(group.get(), FAN_MARK_ADD | FAN_MARK_FILESYSTEM, FAN_OPEN_PERM, root, ".") !=
+          0) {
     return make_system_error("watch the opens of a tmpfs with fanotify");
   }
-  auto self = std::make_unique<OpenGate>(loop);
+  auto self = std::make_unique<OpenGate>(loop, std::move(observer));
   RAMVOL_RETURN_IF_ERROR(
       loop.watch_descriptor(group.get(), [gate = self.get()] { gate->allow_opens(); }));
   self->group_ = std::move(group);
@@ -43,6 +48,9 @@ void OpenGate::allow_opens() {
   for (const fanotify_event_metadata& event :
        std::span(events).first(std::max<ssize_t>(length, 0) / sizeof(events[0]))) {
     const FileDescriptor file(event.fd);
+    if (event.pid > 0 && event.pid != getpid()) {
+      observer_(event.pid);
+    }
     const fanotify_response response{event.fd, FAN_ALLOW};
     std::ignore = write(group_.get(), &response, sizeof(response));
     if (event.pid != getpid()) {

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -13,10 +14,14 @@ namespace ramvol {
 
 class OpenGate {
  public:
-  // `root` is a descriptor in the file system. Needs CAP_SYS_ADMIN.
-  static Result<std::unique_ptr<OpenGate>> create(EventLoop& loop, int root);
+  // Called while another process waits in its open().
+  using Observer = std::function<void(pid_t process_id)>;
 
-  explicit OpenGate(EventLoop& loop) : loop_(loop) {}
+  // `root` is a descriptor in the file system. Opens through its own mount do not wait. Needs
+  // CAP_SYS_ADMIN.
+  static Result<std::unique_ptr<OpenGate>> create(EventLoop& loop, int root, Observer observer);
+
+  OpenGate(EventLoop& loop, Observer observer) : loop_(loop), observer_(std::move(observer)) {}
   ~OpenGate() { take_descriptor(); }
 
   // Returns whether an open() was allowed so late that /proc may not have shown its file at `time`.
@@ -31,6 +36,7 @@ class OpenGate {
   void allow_opens();
 
   EventLoop& loop_;
+  Observer observer_;
   FileDescriptor group_;
   absl::flat_hash_map<std::string, Time> open_times_;  // By handle.
   Time last_open_time_;                                // Of another process.

@@ -29,6 +29,12 @@ Result<RefusalCounter> RefusalCounter::create() {
   return self;
 }
 
+RefusalCounter RefusalCounter::make_idle_copy() const {
+  RefusalCounter copy;
+  copy.tracepoint_id_ = tracepoint_id_;
+  return copy;
+}
+
 // A thread inherits only the counters that its parent had, so the search repeats until it finds no
 // new one. The bound is for descendants that start threads all the time, which have inherited one
 // by then. The first counter of a machine makes all of its system calls pass the tracepoint.
@@ -59,9 +65,6 @@ void RefusalCounter::watch_process(pid_t process_id) {
 // The thread may have exited. Its filter must precede the first count. The mounts keep half of the
 // descriptors.
 void RefusalCounter::watch_thread(pid_t thread_id) {
-  if (std::ssize(counters_) >= sysconf(_SC_OPEN_MAX) / 2) {
-    return;
-  }
   perf_event_attr attributes{.type = PERF_TYPE_TRACEPOINT,
                              .size = sizeof(perf_event_attr),
                              .config = tracepoint_id_,
@@ -69,7 +72,8 @@ void RefusalCounter::watch_thread(pid_t thread_id) {
                              .inherit = 1};
   FileDescriptor counter(static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id,
                                                   /*cpu=*/-1, /*group=*/-1, PERF_FLAG_FD_CLOEXEC)));
-  if (ioctl(counter.get(), PERF_EVENT_IOC_SET_FILTER, fmt::format("ret == {}", -ENOSPC).c_str()) ==
+  if (counter.get() < sysconf(_SC_OPEN_MAX) / 2 &&
+      ioctl(counter.get(), PERF_EVENT_IOC_SET_FILTER, fmt::format("ret == {}", -ENOSPC).c_str()) ==
           0 &&
       ioctl(counter.get(), PERF_EVENT_IOC_ENABLE, 0) == 0) {
     counters_.push_back(std::move(counter));

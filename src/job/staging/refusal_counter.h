@@ -16,6 +16,9 @@ class RefusalCounter {
   // CAP_SYS_ADMIN.
   static Result<RefusalCounter> create();
 
+  // Returns one that watches no process yet.
+  [[nodiscard]] RefusalCounter make_idle_copy() const;
+
   // Starts counting for the current descendants and for those that they start. While a counter is
   // open, each system call of the machine passes that tracepoint, so call this as late as possible.
   void watch_descendants();

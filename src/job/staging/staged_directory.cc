@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "job/job_completion.h"
 #include "job/job_descendants.h"
+#include "job/job_identity.h"
 #include "job/staging/open_writers.h"
 #include "net/boot_clock.h"
 #include "os/mount_users.h"
@@ -232,18 +233,30 @@ void StagedDirectory::search_descendants(Time now) const {
 }
 
 void StagedDirectory::watch_refusals() const {
-  refusals_ = start_inspection([counter = std::move(idle_refusals_), is_job = is_job_,
-                                ids = writers_.list_writer_ids(), device = get_device()]() mutable {
-    if (is_job) {
-      counter.watch_descendants();
-    }
-    for (const pid_t id : ids) {
-      if (may_thread_exist(id) && has_writable_file(fmt::format("/proc/{}", id), device)) {
-        counter.watch_process(id);
-      }
-    }
-    return std::move(counter);
-  });
+  refusals_.push_back(
+      start_inspection([counter = idle_refusals_.make_idle_copy(), is_job = is_job_,
+                        ids = writers_.list_writer_ids(), device = get_device()]() mutable {
+        if (is_job) {
+          counter.watch_descendants();
+        }
+        for (const pid_t id : ids) {
+          if (may_thread_exist(id) && has_writable_file(fmt::format("/proc/{}", id), device)) {
+            counter.watch_process(id);
+          }
+        }
+        return std::move(counter);
+      }));
+}
+
+// A descendant has inherited a counter.
+void StagedDirectory::watch_outside_process(pid_t process_id) const {
+  if (opener_ids_.insert(process_id).second && !is_ancestor_process(getpid(), process_id)) {
+    refusals_.push_back(
+        start_inspection([counter = idle_refusals_.make_idle_copy(), process_id]() mutable {
+          counter.watch_process(process_id);
+          return std::move(counter);
+        }));
+  }
 }
 
 // The first call follows the command's exit, and so the changes that it reads precede that exit.
@@ -254,8 +267,10 @@ DirectoryActivity StagedDirectory::get_activity() const {
     return activity_;
   }
   const bool is_first_call = !std::exchange(is_watching_writes_, true);
-  if (is_first_call) {
-    open_gate_ = is_job_ ? OpenGate::create(loop_, mount_->get_root()).value_or(nullptr) : nullptr;
+  if (is_first_call && is_job_) {
+    open_gate_ = OpenGate::create(loop_, mount_->get_root(),
+                                  std::bind_front(&StagedDirectory::watch_outside_process, this))
+                     .value_or(nullptr);
   }
   const Time now = read_boot_clock();
   if (is_job_) {
@@ -366,26 +381,32 @@ void StagedDirectory::remove_gate() {
 
 // No descendant and no writable file is left, so the count is final.
 Result<void> StagedDirectory::read_refusals() {
-  for (const Time deadline = read_boot_clock() + kFreezeTimeout; !is_future_ready(refusals_);) {
-    RAMVOL_RETURN_IF_ERROR(check_cancellation());
-    if (read_boot_clock() >= deadline) {
-      return make_outside_writer_error(context_.mount.options.directory);
+  const Time deadline = read_boot_clock() + kFreezeTimeout;
+  std::vector<FileDescriptor> descriptors;
+  for (std::future<RefusalCounter>& future : refusals_) {
+    while (!is_future_ready(future)) {
+      RAMVOL_RETURN_IF_ERROR(check_cancellation());
+      if (read_boot_clock() >= deadline) {
+        return make_outside_writer_error(context_.mount.options.directory);
+      }
+      loop_.run_once(kStagingPollInterval);
     }
-    loop_.run_once(kStagingPollInterval);
+    RefusalCounter counter = future.get();
+    if (counter.has_counted_refusal()) {
+      activity_.last_refusal_time = read_boot_clock();
+    }
+    std::ranges::move(counter.take_descriptors(), std::back_inserter(descriptors));
   }
-  RefusalCounter counter = refusals_.get();
-  if (counter.has_counted_refusal()) {
-    activity_.last_refusal_time = read_boot_clock();
-  }
-  closing_threads_.push_back(close_in_background(counter.take_descriptors()));
+  closing_threads_.push_back(close_in_background(std::move(descriptors)));
   return {};
 }
 
 Result<CloneSummary> StagedDirectory::finish() {
   std::ignore = get_activity();  // The first call starts the count of refusals.
+  const Result<void> freeze_result = freeze_tree();
   remove_gate();
   const Result<void> result =
-      freeze_tree().and_then([this] { return read_refusals(); }).and_then([this] {
+      freeze_result.and_then([this] { return read_refusals(); }).and_then([this] {
         has_ended_ = true;
         stop_polling();
         if (tree_state_ == TreeState::kReadOnly) {

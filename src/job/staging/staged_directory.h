@@ -47,6 +47,7 @@ class StagedDirectory : public JobDirectory, private Poller {
   void watch_first_change();
   void stop_polling();
   void watch_refusals() const;
+  void watch_outside_process(pid_t process_id) const;
   // Returns the state before the update.
   TmpfsState update_limits();
   void check_volume();
@@ -80,8 +81,9 @@ class StagedDirectory : public JobDirectory, private Poller {
   bool has_ended_ = false;
   // get_activity() brings these up to date.
   mutable ChangeMonitor monitor_;
-  mutable RefusalCounter idle_refusals_;
-  mutable std::future<RefusalCounter> refusals_;  // From the command's exit.
+  RefusalCounter idle_refusals_;
+  mutable std::vector<std::future<RefusalCounter>> refusals_;  // From the command's exit.
+  mutable absl::flat_hash_set<pid_t> opener_ids_;              // Since then.
   mutable DirectoryActivity activity_;
   mutable WriterHistory writers_;
   mutable Time read_time_;  // Of the last read_changes().
