@@ -374,7 +374,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A restored link, an unwatched rename or an unseen unmount redirected a job's writes (partly open)](bugs/undone-change-redirected-writes.md)
 - [SIGCONT let a command read beside its paused reader](bugs/sigcont-resumed-the-command.md)
 - [A local cache exceeded its job's memory limit](bugs/local-cache-exceeded-memory-limit.md)
-- [A clone of a staged output with large attributes cannot be written (open)](bugs/staged-attributes-exceed-clone.md)
+- [A clone of a staged output with large attributes could not be written](bugs/staged-attributes-exceed-clone.md)
 - [Staging failed jobs that FUSE completed](bugs/staging-failed-complete-jobs.md)
 - [A slow handler or a lock file cost a complete job its files](bugs/idle-server-cost-the-cache.md)
 - [An attach failed after 14 to 16 s](bugs/late-attach-error.md)

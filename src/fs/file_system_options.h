@@ -41,6 +41,8 @@ struct CloneSummary {
   bool is_complete_copy = false;  // The volume has layers, and needs none of them any more.
   // Why a required copy is incomplete. All changes are saved, but must not be published.
   std::optional<Error> copy_error;
+  // Of a staged tree: what a writer is charged for it, which can exceed the volume's size.
+  std::uint64_t charged_bytes = 0;
 };
 
 struct FileSystemOptions {

@@ -153,7 +153,8 @@ class MountedVolumes {
   // Cancels the seal and the publication of each output that must not have them. Adds the error of
   // an incomplete volume to `result`, and cancels all of them if that is an error.
   void review_outputs(const JobCompletion* completion, Result<void>& result);
-  static Result<void> stop_mount(Volume& volume);
+  Result<void> stop_mount(Volume& volume);
+  void grow_output(const Volume& volume, std::uint64_t min_size_bytes);
   // Returns a callback that wait_for_calls() awaits.
   Callback<void> track_call(Callback<void> callback = {});
   void wait_for_calls();

@@ -3,6 +3,8 @@
 
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "base/terminal_text.h"
+#include "base/units.h"
 #include "job/mounted_volumes.h"
 
 namespace ramvol {
@@ -68,6 +70,23 @@ void MountedVolumes::review_outputs(const JobCompletion* completion, Result<void
   }
 }
 
+// A tmpfs charges extended attributes less than a writer does, and a clone has the size of its
+// parent. The output is complete without this.
+void MountedVolumes::grow_output(const Volume& volume, std::uint64_t min_size_bytes) {
+  const std::uint64_t size_bytes = divide_rounding_up(min_size_bytes, kMiB) * kMiB;
+  const Result<void> result = stack_->wait_for_result<void>([&](const auto& callback) {
+    stack_->get_root_client().update_volume(volume.route.volume_id, {.size_bytes = size_bytes},
+                                            callback);
+  });
+  if (!result) {
+    print_warning(
+        fmt::format("a writable clone of directory={} needs --size {}, but the output "
+                    "could not grow to that: {}",
+                    volume.request.options.directory, format_size(size_bytes),
+                    format_error(volume.describe_result(result).error())));
+  }
+}
+
 Result<void> MountedVolumes::stop_mount(Volume& volume) {
   if (!volume.mount) {
     return {};
@@ -76,6 +95,9 @@ Result<void> MountedVolumes::stop_mount(Volume& volume) {
     return volume.mount->discard();
   }
   return volume.mount->finish().map([&](const CloneSummary& summary) {
+    if (summary.charged_bytes > volume.route.parameters.size_bytes) {
+      grow_output(volume, summary.charged_bytes);
+    }
     if (!volume.cache) {
       return;
     }

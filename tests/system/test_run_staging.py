@@ -389,7 +389,6 @@ def test_tree_beyond_the_limit_on_metadata_is_not_published(start_cluster, tmp_p
     assert_unpublished(cluster)
 
 
-@mark_known_issue("a writer reserves more for attributes than a tmpfs", failure="its parent need")
 @requires_native_speed
 def test_clone_of_an_output_with_large_attributes_can_be_written(cluster, directory):
     attribute_script = METADATA_SCRIPT.replace("17_000", "1900")
@@ -397,7 +396,8 @@ def test_clone_of_an_output_with_large_attributes_can_be_written(cluster, direct
     run_job(cluster, directory, "sh", "-ec", script, directory)
     cluster.run("volume", "clone", "out", "copy")
 
-    cluster.run("run", "--volume", f"copy:{directory}", "--", "true")
+    script = "rm $0/data; echo new > $0/file"
+    cluster.run("run", "--volume", f"copy:{directory}", "--", "sh", "-ec", script, directory)
 
 
 def test_reader_of_a_removed_file_does_not_delay_the_publication(cluster, directory):

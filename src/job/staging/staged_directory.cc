@@ -415,7 +415,9 @@ Result<CloneSummary> StagedDirectory::finish() {
         return wait_for_import().and_then([this] { return check_writable_tree(); });
       });
   end_directory();
-  return result.map([] { return CloneSummary{.is_changed = true}; });
+  return result.map([this] {
+    return CloneSummary{.is_changed = true, .charged_bytes = source_->get_charged_bytes()};
+  });
 }
 
 Result<void> StagedDirectory::discard() {

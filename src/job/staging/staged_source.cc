@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/thread.h"
+#include "fs/writer/space_budget.h"
 
 namespace ramvol {
 namespace {
@@ -44,7 +45,12 @@ Result<void> StagedSource::read_tree(VolumeBuilder& builder) {
   RAMVOL_RETURN_IF_ERROR(upload_during_job(builder));
   Result<StoredFiles> stored_files = verify_uploads(builder);
   RAMVOL_RETURN_IF_ERROR(stored_files);
-  return DirectorySource(root_, std::move(*stored_files)).read_tree(builder);
+  RAMVOL_RETURN_IF_ERROR(DirectorySource(root_, std::move(*stored_files)).read_tree(builder));
+  const FileTree& tree = builder.get_tree();
+  const SpaceBudget budget{builder.get_total_pages(), tree.get_page_count(),
+                           tree.get_metadata_bytes()};
+  charged_bytes_ = budget.get_charged_pages() * kPageSize;
+  return {};
 }
 
 Result<void> StagedSource::upload_during_job(VolumeBuilder& builder) {

@@ -28,6 +28,8 @@ class StagedSource : public TreeSource {
   void end_job();
 
   Result<void> read_tree(VolumeBuilder& builder) override;
+  // Returns what a writer is charged for the tree. The import must have ended.
+  [[nodiscard]] std::uint64_t get_charged_bytes() const { return charged_bytes_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -45,6 +47,7 @@ class StagedSource : public TreeSource {
   Result<StoredFiles> verify_uploads(VolumeBuilder& builder);
 
   int root_;
+  std::uint64_t charged_bytes_ = 0;
   DigestKey key_ = generate_digest_key();
   absl::node_hash_map<std::string, File> files_;  // By handle.
   // Ordered by time. An element is obsolete unless its file has the same upload_time.
