@@ -16,6 +16,9 @@ With a hard limit of 1,024 descriptors, a complete job with 1,100 concurrent wri
 
 **A wrong guess.** The ignored signals alone missed all 10 orphans under bwrap when the tester's script itself ran in the background, because every process then inherits them.
 
+**The tester then found two false failures,** in 5 of 5 jobs each. A caller of `system()` also ignores those signals, and looked like an orphan; the processes below it must now ignore them too.
+And a service in a second bwrap, which the command had stopped and awaited, counted as an unseen writer. Such a guess is now dropped if bwrap's own command is killed. A background loop that ends with its container still fails a staged job, since it cannot be told from the script of the first row.
+
 ## What stays open
 
 - **An early orphan under a shell.** `writer &` and `(writer &)` leave the same state, since the kernel keeps no first parent. To count both would fail the documented `kill $pid; wait $pid || true` for each server that exits with 1.

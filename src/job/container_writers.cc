@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <csignal>
+#include <ranges>
 
 #include "job/descendant_reaper.h"
 #include "job/job_descendants.h"
@@ -19,17 +21,19 @@ bool is_namespace_ending(pid_t init_id) {
   return !init || !init->is_namespace_init || !init->has_memory || init->is_killed;
 }
 
-// The kernel keeps no record of a first parent. But bwrap starts only one child. And a shell starts
-// a background process with SIGINT and SIGQUIT ignored, and has a handler for SIGCHLD itself.
-bool was_adopted_by_init(const ProcessStatus& child) {
-  constexpr std::uint64_t kBackgroundSignals = get_signal_mask(SIGINT) | get_signal_mask(SIGQUIT);
-  const std::optional<ProcessStatus> init = read_process_status(child.parent_id);
-  if (init && init->name == "bwrap") {
-    return child.inner_id != 2;
-  }
-  return init && (child.ignored_signals & kBackgroundSignals) == kBackgroundSignals &&
-         (init->ignored_signals & kBackgroundSignals) == 0 &&
-         (init->caught_signals & get_signal_mask(SIGCHLD)) == 0;
+// A shell starts a background process with these ignored.
+constexpr std::uint64_t kBackgroundSignals = get_signal_mask(SIGINT) | get_signal_mask(SIGQUIT);
+constexpr pid_t kBwrapCommandId = 2;
+
+// A shell has a handler for SIGCHLD.
+bool may_start_background_process(const ProcessStatus& init) {
+  return (init.ignored_signals & kBackgroundSignals) != 0 ||
+         (init.caught_signals & get_signal_mask(SIGCHLD)) != 0;
+}
+
+std::string describe_writer(const std::string& name, pid_t process_id, bool is_certain) {
+  return fmt::format("process={:?} pid={} {} changed it", name, process_id,
+                     is_certain ? "had" : "may have");
 }
 
 bool add_exit_event(const FileDescriptor& events, int descriptor, pid_t value) {
@@ -83,24 +87,48 @@ bool ContainerWriters::search_scripts() {
 
 void ContainerWriters::add_writer(const ProcessStatus& process, bool is_certain) {
   const pid_t process_id = process.process_id;
-  if (process.is_namespace_init || writers_.contains(process_id)) {
+  if (const auto writer = writers_.find(process_id); writer != writers_.end()) {
+    writer->second.is_certain |= is_certain;
     return;
   }
-  const pid_t init_id = find_init_id(process);
+  const pid_t init_id = process.is_namespace_init ? 0 : find_init_id(process);
   std::optional<FileDescriptor> pidfd = init_id != 0 ? open_pidfd(process_id) : FileDescriptor();
   if (pidfd && !pidfd->is_valid()) {
     return;
   }
-  const std::string description = fmt::format("process={:?} pid={} {} changed it", process.name,
-                                              process_id, is_certain ? "had" : "may have");
   if (!pidfd || !watch_writer(process_id, *pidfd)) {
-    certain_cause_ = fmt::format("{} in a container, and {}", description, kPidfdLimitCause);
+    certain_cause_ =
+        fmt::format("{} in a container, and {}",
+                    describe_writer(process.name, process_id, is_certain), kPidfdLimitCause);
     return;
   }
-  const bool is_child_of_init = process.parent_id == init_id;
-  writers_[process_id] = {std::move(*pidfd), init_id, process.parent_id, description,
-                          is_child_of_init && was_adopted_by_init(process)};
-  if (is_child_of_init && !init_events_.contains(init_id)) {
+  // A caller of system() also ignores those signals, but its child does not.
+  const bool is_in_background =
+      (process.ignored_signals & kBackgroundSignals) == kBackgroundSignals &&
+      std::ranges::all_of(writers_ | std::views::values, [process_id](const Writer& child) {
+        return child.parent_id != process_id || child.is_in_background;
+      });
+  Writer& writer = writers_[process_id] = {.pidfd = std::move(*pidfd),
+                                           .init_id = init_id,
+                                           .parent_id = process.parent_id,
+                                           .name = process.name,
+                                           .is_certain = is_certain,
+                                           .is_in_background = is_in_background};
+  const std::optional<ProcessStatus> init =
+      process.parent_id == init_id ? read_process_status(init_id) : std::nullopt;
+  if (!init) {
+    return;
+  }
+  // The kernel keeps no record of a first parent, but bwrap starts only one child.
+  const bool is_bwrap = init->name == "bwrap";
+  writer.is_bwrap_command = is_bwrap && process.inner_id == kBwrapCommandId;
+  writer.is_orphan = is_bwrap
+                         ? !writer.is_bwrap_command
+                         : is_certain && is_in_background && !may_start_background_process(*init);
+  if (writer.is_bwrap_command && !is_certain) {
+    bwrap_ids_.insert(init->parent_id);
+  }
+  if (!init_events_.contains(init_id)) {
     watch_init(init_id);
   }
 }
@@ -181,8 +209,17 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
     return;
   }
   const bool is_killed = was_process_killed(thread_id, writer.pidfd);
+  // The job has stopped the whole container, which may have run only a service. If the command's
+  // exit has done that, the supervisor reports bwrap as a failed orphan.
+  if (is_killed && writer.is_bwrap_command && !writer.is_certain) {
+    absl::erase_if(writers_, [&writer](const auto& entry) {
+      return entry.second.init_id == writer.init_id && !entry.second.is_certain;
+    });
+    return;
+  }
+  const std::string description = describe_writer(writer.name, process_id, writer.is_certain);
   if (is_killed && may_namespace_have_ended(writer.init_id)) {
-    certain_cause_ = writer.description +
+    certain_cause_ = description +
                      ", and got SIGKILL when its container ended; let the container's "
                      "command wait for that process";
     return;
@@ -195,7 +232,7 @@ void ContainerWriters::record_exit(pid_t process_id, pid_t thread_id) {
   }
   failure_cause_ =
       fmt::format("{}, and ended with exit_code={} in a container, where nothing waited for it",
-                  writer.description, exit_code);
+                  description, exit_code);
   failure_time_ = read_boot_clock();
   if (writer.is_orphan && signal_number != SIGINT && signal_number != SIGQUIT && !is_killed) {
     certain_cause_ = failure_cause_;

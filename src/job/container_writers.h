@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <future>
 #include <memory>
@@ -34,6 +35,10 @@ class ContainerWriters {
   void record_unknown_writer() { needs_search_ = true; }
   // Does not wait. Returns whether it must be called again soon.
   bool search_scripts();
+  // Returns whether that process is a bwrap whose container has had such a script.
+  [[nodiscard]] bool has_script_below(pid_t process_id) const {
+    return bwrap_ids_.contains(process_id);
+  }
   // `thread_id` has closed a writable file. It may have exited.
   void record_close(pid_t thread_id);
 
@@ -47,8 +52,12 @@ class ContainerWriters {
     FileDescriptor pidfd;
     pid_t init_id = 0;  // The first process of its namespace.
     pid_t parent_id = 0;
-    std::string description;  // The start of a message.
-    bool is_orphan = false;   // Its parent has exited before it.
+    std::string name;
+    bool is_certain = false;  // Otherwise only search_scripts() has found it.
+    bool is_bwrap_command = false;
+    bool is_in_background =
+        false;               // It, and its children that are writers, ignore SIGINT and SIGQUIT.
+    bool is_orphan = false;  // Its parent has exited before it.
   };
 
   [[nodiscard]] pid_t find_init_id(const ProcessStatus& process) const;
@@ -68,6 +77,7 @@ class ContainerWriters {
   // By the id of a first process whose exit has not been read. An event is null if it is not in
   // exit_events_, or was added after the start of that exit.
   absl::flat_hash_map<pid_t, std::shared_future<std::unique_ptr<ExitStartEvent>>> init_events_;
+  absl::flat_hash_set<pid_t> bwrap_ids_;
   bool needs_search_ = false;
   std::future<std::pair<std::vector<ProcessStatus>, Time>> search_;  // With next_search_time_.
   Time next_search_time_;

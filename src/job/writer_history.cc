@@ -152,7 +152,7 @@ bool WriterHistory::may_have_change_by(const DescendantRecord& process, pid_t co
   const auto overlaps_process = [&process](const Interval& interval) {
     return interval.end_time >= process.start_time && interval.start_time < process.end_time;
   };
-  return overlaps_process(lost_changes_) ||
+  return overlaps_process(lost_changes_) || container_writers_.has_script_below(process.id) ||
          (process.may_have_had_children &&
           std::ranges::any_of(unknown_writers_, [&](const auto& entry) {
             return entry.first != command_id && overlaps_process(entry.second);

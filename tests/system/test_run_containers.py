@@ -23,9 +23,13 @@ HAS_EXIT_INFO = get_kernel_version() >= (6, 15)
 requires_exit_info = pytest.mark.skipif(not HAS_EXIT_INFO, reason="needs Linux 6.15")
 OPEN_WRITER = "(exec > $0/a; echo first; touch ready; exec sleep 600)"
 SLEEPING_WRITER = "(echo first > $0/a; touch ready; sleep 600; echo second > $0/b)"
+UNSEEN_WRITER = "cat fifo; mkdir $0/a; touch ready; sleep 600; true"
 # A staged directory learns of a writer only after its change.
 UNTIL_NOTICED = f"{UNTIL_READY}; sleep 2"
 BWRAP = "bwrap --unshare-pid --die-with-parent --dev-bind / /"
+# A shell that has started the tests in the background has left these signals ignored.
+PYTHON_RUNTIME = (f"env --default-signal=INT,QUIT unshare --pid --fork {sys.executable} -c "
+                  "'import subprocess, sys; subprocess.run(sys.argv[1:])'")
 MESSAGE = "got SIGKILL when its container ended"
 
 
@@ -76,9 +80,7 @@ def test_orphan_of_a_container_that_outlives_the_command_must_succeed(cluster, e
 @requires_exit_info
 @pytest.mark.parametrize("runtime", [
     pytest.param(BWRAP, id="bwrap"),
-    # A shell that has started the tests in the background has left these signals ignored.
-    pytest.param(f"env --default-signal=INT,QUIT unshare --pid --fork {sys.executable} -c "
-                 "'import subprocess, sys; subprocess.run(sys.argv[1:])'", id="python"),
+    pytest.param(PYTHON_RUNTIME, id="python"),
     pytest.param("unshare --pid --fork", id="shell", marks=mark_known_issue(
         "an orphan in a container looks like a child of the shell that is its first process",
         failure="assert (0, True) ==")),
@@ -88,6 +90,13 @@ def test_early_orphan_that_fails_before_its_container_ends_prevents_the_seal(clu
     script = f"({orphan} &); touch adopted; {UNTIL_NOTICED}"
     container = format_container(script, runtime)
     Job(cluster, "seal", container).assert_incomplete("ended with exit_code=3 in a container")
+
+
+def test_first_process_may_handle_the_failure_of_a_caller_of_system(cluster):
+    child = "import os, sys; os.system(f'echo first > {sys.argv[1]}/a; sleep 1'); sys.exit(1)"
+    script = f"{PYTHON_RUNTIME} {sys.executable} -c {shlex.quote(child)} $0; sleep 1"
+    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+        job.assert_complete(b"first\n")
 
 
 def test_command_may_handle_the_failure_of_its_container(cluster):
@@ -148,16 +157,44 @@ def test_paused_job_tells_a_kill_from_the_end_of_the_container(cluster, ending):
 
 @requires_exit_info
 @pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
-def test_script_whose_writer_was_unseen_and_that_ends_with_its_container_counts(cluster):
-    script = f"(cat fifo; mkdir $0/a; touch ready; sleep 600) & {UNTIL_READY}; cat"
-    job = Job(cluster, "staged", f"mkfifo fifo; echo $$; {format_container(script)}")
+@pytest.mark.parametrize("script, expected_message", [
+    (format_container(f"({UNSEEN_WRITER}) & {UNTIL_READY}; cat"),
+     f"may have changed it, and {MESSAGE}"),
+    (f"{format_container(UNSEEN_WRITER, BWRAP)} & cat", "exit_code=137"),
+], ids=["background-script", "background-container"])
+def test_script_whose_writer_was_unseen_and_that_ends_with_its_container_counts(
+    cluster, script, expected_message
+):
+    job = Job(cluster, "staged", f"mkfifo fifo; echo $$; {script}")
     job.wait_for_message("\n")
     with pause_processes([job.process]):
         (job.local_directory / "fifo").write_text("")
         wait_until((job.local_directory / "ready").exists, "the writer had been reaped")
     wait_until(lambda: has_exit_start_event(job.process), "the job watched the container")
     job.finish_command()
-    job.assert_incomplete(f"may have changed it, and {MESSAGE}")
+    job.assert_incomplete(expected_message)
+
+
+@requires_exit_info
+@pytest.mark.skipif("staged" not in STRICT_KINDS, reason="needs staging")
+@pytest.mark.parametrize("service", [
+    "{loop}",
+    pytest.param("({loop}) & until test -e done; do sleep 0.1; done", marks=mark_known_issue(
+        "any script that ends with its container may be an unseen writer",
+        failure="may have changed it")),
+], ids=["stopped-container", "background-loop"])
+def test_idle_script_in_a_container_does_not_fail_a_job_with_an_unseen_writer(cluster, service):
+    loop = "while :; do sleep 0.1; touch ready; done"
+    script = f"""mkfifo fifo; echo $$; {format_container(service.format(loop=loop), BWRAP)} &
+        cat fifo; (echo first > $0/a); touch written; cat; touch done; sleep 1; kill $!; wait"""
+    job = Job(cluster, "staged", script)
+    wait_until((job.local_directory / "ready").exists, "the loop had reaped a child")
+    with pause_processes([job.process]):
+        (job.local_directory / "fifo").write_text("")
+        wait_until((job.local_directory / "written").exists, "the writer had been reaped")
+    wait_until(lambda: has_exit_start_event(job.process), "the job watched the container")
+    job.finish_command()
+    job.assert_complete(b"first\n")
 
 
 @pytest.mark.parametrize("wrapper", [
