@@ -353,6 +353,10 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A pause of the client failed `cluster init`](bugs/pause-failed-cluster-init.md)
 - [`volume verify` blamed the replicas of a replaced volume](bugs/verify-blamed-deleted-replicas.md)
 - [A burst of creations failed late while too few nodes were up](bugs/burst-of-creations-failed-late.md)
+- [A flipped bit in the allocator's tables caused an endless crash loop](bugs/corrupt-free-page-crash-loop.md)
+- [A deleted tenant returned after `recover-root`](bugs/deleted-tenant-returned.md)
+- [`recover-root` undid a finalization](bugs/recovery-undid-a-finalization.md)
+- [A drain did not name the lost volume that blocked it](bugs/drain-blocked-by-a-lost-volume.md)
 - [A retried update undid a later one](bugs/retried-update-undid-a-later-one.md)
 - [`used_bytes` counted deleted files after a seal](bugs/seal-counted-deleted-files.md)
 - [A public monitor named a volume in a reason](bugs/monitor-named-a-volume.md)

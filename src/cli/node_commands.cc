@@ -68,14 +68,15 @@ class DrainWatcher {
     if (node->replica_count() == 0) {
       return true;
     }
-    return check_progress(*node, status->rebuild());
+    return check_progress(*node, *status);
   }
 
  private:
   static constexpr Duration kBlockedTimeout = 10s;
 
   Result<bool> check_progress(const control::NodeSummary& node,
-                              const control::RebuildStatus& rebuild) {
+                              const control::ClusterStatus& status) {
+    const control::RebuildStatus& rebuild = status.rebuild();
     const Time now = client_.get_stack().get_loop().get_time();
     if (rebuild.active_count() != 0) {
       idle_since_ = kNever;
@@ -84,6 +85,16 @@ class DrainWatcher {
     idle_since_ = std::min(idle_since_, now);
     if (now - idle_since_ < kBlockedTimeout) {
       return false;
+    }
+    for (const control::VolumeSummary& volume : status.unhealthy_volumes()) {
+      if (volume.state() == control::VOLUME_LOST && volume.leader().empty() &&
+          std::ranges::count(volume.replicas(), node_name_, &control::ReplicaSummary::node) != 0) {
+        return make_error(ErrorCode::kLost,
+                          "node={} has a replica of the lost volume={}, which cannot move; salvage "
+                          "that volume if you need its data, and delete it; the drain continues "
+                          "until 'ramvol node drain {} --cancel'",
+                          node_name_, volume.name(), node_name_);
+      }
     }
     const bool is_blocked = rebuild.blocked_count() != 0;
     return make_error(is_blocked ? ErrorCode::kNoSpace : ErrorCode::kNoQuorum,

@@ -312,7 +312,7 @@ void Controller::handle_request(RequestOrigin origin, const Principal& principal
   if (!admission) {
     return refuse_attempt(origin);
   }
-  origin.needs_lease = uses_names(request);
+  origin.needs_lease = uses_names(request) || request.has_finalize_upgrade();
   context_.open_requests[origin] = principal;
   if (!origin.needs_lease || context_.serves_names()) {
     return dispatch_request({origin, std::move(request), *admission});
@@ -519,13 +519,8 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
       return context_.respond(origin, std::move(response));
     }
     case control::Request::kFinalizeUpgrade:
-      return respond_after_refresh(origin, state_.list_nodes(), [&](auto& out) {
-        if (const auto finalization = parts.upgrader.finalize_upgrade()) {
-          *out.mutable_finalization() = *finalization;
-        } else {
-          out = encode_error(finalization.error());
-        }
-      });
+      return parts.refresher.run_after_refresh(state_.list_nodes(), std::nullopt,
+                                               [this, origin] { finalize_upgrade(origin); });
     default:
       return context_.respond_done(
           origin, make_error(ErrorCode::kInvalidArgument,
@@ -656,6 +651,21 @@ void Controller::list_volumes(const RequestOrigin& origin, const QualifiedName& 
         parts_->summarizer.list_volumes_after(context_.get_principal(origin).claims, previous_name);
     context_.respond(origin, std::move(response));
   });
+}
+
+// A recovery takes the feature level from the nodes' views. The round of grants follows the view on
+// each session, so half of the grantors have stored the level before the answer leaves.
+void Controller::finalize_upgrade(const RequestOrigin& origin) {
+  const Result<control::Finalization> finalization = parts_->upgrader.finalize_upgrade();
+  if (!finalization) {
+    return context_.respond(origin, encode_error(finalization.error()));
+  }
+  for (Node* node : parts_->lease.list_grantors()) {
+    parts_->membership.update_view(*node);
+  }
+  control::Response response;
+  *response.mutable_finalization() = *finalization;
+  store_.run_after_commit([=, this] { context_.respond(origin, response); });
 }
 
 // The name may pass to another node during the refresh.

@@ -102,6 +102,7 @@ class Controller {
   void respond_with_route(const RequestOrigin& origin, const Result<Volume*>& volume);
   void inspect_volume(const RequestOrigin& origin, const QualifiedName& name);
   void list_volumes(const RequestOrigin& origin, const QualifiedName& previous_name);
+  void finalize_upgrade(const RequestOrigin& origin);
   void remove_node(const RequestOrigin& origin, const std::string& name,
                    std::uint64_t operation_id);
   void respond_after_refresh(const RequestOrigin& origin, const std::vector<Node*>& nodes,

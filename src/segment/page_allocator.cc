@@ -11,6 +11,14 @@ constexpr std::uint64_t kPrefetchDistance = 16;
 constexpr int kOwnerShift = 2;
 constexpr PageDescriptor kReferenceMask = 3;
 
+// The next daemon would serve until it reached the same page, and the node would never count as
+// dead. With a wrong checksum, Segment::open() refuses the segment.
+[[noreturn]] void fail_corrupt_segment(Segment& segment, std::uint64_t page) {
+  ++segment.get_unpublished(segment.get_header().table_checksum);
+  fail_check(__FILE__, __LINE__, "the allocator's tables are intact",
+             fmt::format("page={} is not a free page", page));
+}
+
 }  // namespace
 
 PageAllocator::PageAllocator(Segment& segment)
@@ -35,9 +43,11 @@ PageId PageAllocator::allocate_page(SlotIndex owner) {
       state_.free_head < reusable_tail_
           ? get_value(ring[segment_.modify_counter(state_.free_head)++ % ring.size()])
           : segment_.modify_counter(state_.first_unused_page)++;
-  RAMVOL_CHECK(page >= segment_.get_first_page() && page < segment_.get_end_page() &&
-                   segment_.get_descriptors()[page] == 0,
-               "page={} is not a free page", page);
+  RAMVOL_CHECK(state_.first_unused_page <= segment_.get_end_page(), "no page is available");
+  if (page < segment_.get_first_page() || page >= state_.first_unused_page ||
+      segment_.get_descriptors()[page] != 0) [[unlikely]] {
+    fail_corrupt_segment(segment_, page);
+  }
   segment_.modify(segment_.get_descriptors()[page]) = owner << kOwnerShift | 1;
   ++segment_.modify_counter(segment_.get_regions().slots[owner].page_count);
   return PageId{static_cast<std::uint32_t>(page)};
@@ -45,7 +55,9 @@ PageId PageAllocator::allocate_page(SlotIndex owner) {
 
 void PageAllocator::add_reference(PageId page_id) {
   PageDescriptor& descriptor = segment_.modify(segment_.get_descriptors()[get_value(page_id)]);
-  RAMVOL_CHECK((descriptor & kReferenceMask) != kReferenceMask);
+  if ((descriptor & kReferenceMask) == kReferenceMask) [[unlikely]] {
+    segment_.fail_replica(descriptor >> kOwnerShift, "reference count");
+  }
   ++descriptor;
 }
 

@@ -153,7 +153,7 @@ Result<void> Segment::recover_checked_state() {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   roll_back();
   if (table_checksum_.emplace(*regions_).get_value() != header.table_checksum) {
-    return make_corruption_error("header, node record or table of replicas");
+    return make_corruption_error("header, node record, table of replicas or table of free pages");
   }
   return {};
 }

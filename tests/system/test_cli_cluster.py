@@ -106,6 +106,18 @@ def test_drain_without_a_target_fails_and_can_be_cancelled(start_cluster):
     assert cluster.get_node("node-1")["state"] == "up"
 
 
+def test_drain_names_the_lost_volume_that_blocks_it(cluster):
+    cluster.create_volume("v")
+    survivor, *lost_nodes = cluster.get_replica_nodes("v")
+    cluster.kill_anchors(*lost_nodes)
+    for name in lost_nodes:
+        cluster.start_node(name)
+
+    result = cluster.run("node", "drain", survivor, check=False)
+
+    assert "lost volume=v," in assert_error(result, "lost")
+
+
 def test_upgrade_reports_success_and_failure(cluster):
     daemon_path = shutil.copy(RAMVOLD, cluster.directory / "ramvold-next")
 

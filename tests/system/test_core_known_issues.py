@@ -80,7 +80,8 @@ def test_isolated_node_refuses_a_revoked_token():
     run_disabled_test("sim_test", "Tokens.DISABLED_AreRevokedOnANodeThatOnlyClientsReach")
 
 
-@pytest.mark.long_fault
 @mark_known_issue("an overloaded root leader delays or fails new jobs", failure=GOOGLETEST_FAILURE)
-def test_jobs_beside_a_failover_of_an_overloaded_root():
+def test_jobs_beside_a_failover_of_an_overloaded_root(is_full_size):
+    if not is_full_size:
+        pytest.skip("needs --full-size")
     run_disabled_test("sim_test", "RootOverload.DISABLED_*")

@@ -13,6 +13,7 @@ from harness.waiting import wait_until
 KIB = 1 << 10
 UNDO_LOG_OFFSET = PAGE_SIZE
 FIRST_SLOT_OFFSET = UNDO_LOG_OFFSET + (256 + 16) * KIB
+FIRST_DESCRIPTOR_OFFSET = FIRST_SLOT_OFFSET + 256 * KIB
 
 
 @pytest.mark.parametrize("offset", [UNDO_LOG_OFFSET, FIRST_SLOT_OFFSET + 4])
@@ -32,6 +33,23 @@ def test_node_with_a_corrupt_table_is_rebuilt_after_its_anchor_restarts(start_cl
     cluster.start_node("node-1")
     cluster.wait_until_settled()
     stored_data.assert_intact()
+
+
+def test_node_with_a_corrupt_descriptor_of_a_free_page_stops_for_good(start_cluster):
+    cluster = start_cluster(3, "128MiB")
+    cluster.create_volume("v", kind="block", size="16MiB")
+    with map_segment(cluster.anchors["node-1"]) as segment:
+        segment[FIRST_DESCRIPTOR_OFFSET + 2 * (8 * MIB // PAGE_SIZE)] ^= 1
+    content = os.urandom(8 * MIB)
+
+    cluster.write_volume("v", content)
+
+    log_path = cluster.directory / "node-1.log"
+    wait_until(lambda: log_path.read_text().count("is corrupt") > 1, "two daemons had refused")
+    assert log_path.read_text().count("is not a free page") == 1
+    assert cluster.read_volume("v", len(content)) == content
+    kill_processes([cluster.anchors["node-1"]])
+    log_path.unlink()  # The harness would report the daemon's abort.
 
 
 def test_verify_repairs_and_reports_the_pages_of_a_layer(start_cluster):

@@ -98,6 +98,13 @@ Result<const Tenant*> find_tenant(ClusterState& state, const std::string& name) 
 }
 
 void restore_tenant(ClusterState& state, control::TenantRecord record) {
+  // The nodes may have reported the tenant's deletion before an outdated voter its record.
+  if (!record.is_deleted() && state.get_access_table().is_revoked(record.tenant_id())) {
+    control::TenantRecord deletion;
+    deletion.set_tenant_id(record.tenant_id());
+    deletion.set_is_deleted(true);
+    record = std::move(deletion);
+  }
   TenantTable& tenants = state.get_tenants();
   if (const Tenant* known = tenants.find_record_holder(TenantId{record.tenant_id()})) {
     // A deletion is final, even if this epoch has changed the tenant before it learned of that.

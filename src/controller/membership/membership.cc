@@ -117,9 +117,7 @@ void Membership::handle_report(ConnectionId connection_id, const control::NodeRe
     update_inventory(*node, report);
   }
   set_liveness(*node, node->has_inventory ? Liveness::kConnected : Liveness::kReconnecting);
-  if (node->view_version != state_.get_view_version()) {
-    send_view(*node);
-  }
+  update_view(*node);
   if (report.has_directory_digest()) {
     control::NodeCommand command;
     *command.mutable_node_directory() = make_node_directory(state_, report.directory_digest());
@@ -322,7 +320,10 @@ bool Membership::request_inventory_page(Node& node) {
   return true;
 }
 
-void Membership::send_view(Node& node) {
+void Membership::update_view(Node& node) {
+  if (!node.accepts_commands() || node.view_version == state_.get_view_version()) {
+    return;
+  }
   node.view_version = state_.get_view_version();
   control::NodeCommand command;
   *command.mutable_view() = get_view();

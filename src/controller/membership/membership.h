@@ -45,6 +45,9 @@ class Membership {
             get_silence(node) < context_.tuning.suspect_timeout);
   }
 
+  // Sends the view, unless the node has it or takes no commands.
+  void update_view(Node& node);
+
   // Returns for how long too few nodes have been up for a new volume, or zero if enough are.
   [[nodiscard]] Duration get_shortage_time() const;
 
@@ -80,7 +83,6 @@ class Membership {
   bool request_inventory_page(Node& node);
   void close_session(Node& node);
   void reject_session(ConnectionId connection_id, const std::string& reason, bool is_permanent);
-  void send_view(Node& node);
 
   void apply_previous_records(const control::NodeReport& report);
   void apply_previous_cluster(const control::ClusterRecord& record);

@@ -294,10 +294,19 @@ void NameLease::start_next_change() {
   }
 }
 
-void NameLease::expedite_grantors() {
+std::vector<Node*> NameLease::list_grantors() const {
+  std::vector<Node*> nodes;
   for (const auto& [incarnation, grant] : grants_) {
-    if (Node* node = find_grantor(state_, incarnation);
-        node != nullptr && node->liveness == Liveness::kReconnecting) {
+    if (Node* node = find_grantor(state_, incarnation)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void NameLease::expedite_grantors() {
+  for (Node* node : list_grantors()) {
+    if (node->liveness == Liveness::kReconnecting) {
       context_.expedite_session(*node);
     }
   }

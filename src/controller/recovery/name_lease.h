@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "controller/controller_context.h"
 
@@ -26,6 +27,9 @@ class NameLease {
   // Asks for the grants that context.grant_waiter needs, with one round at a time for all answers.
   // Call it after each flush of the records.
   void advance_round();
+
+  // Returns those of both lists that still have their memory.
+  [[nodiscard]] std::vector<Node*> list_grantors() const;
 
   // Invites the grantors that have no session ahead of all other nodes.
   void expedite_grantors();

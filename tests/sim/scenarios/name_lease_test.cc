@@ -434,6 +434,22 @@ TEST(RootLeaseOfALargeCluster, IsEndedByARecoveryThatFindsItsGrantors) {
   EXPECT_ERROR(scenario.find_at_old_root("new"), ErrorCode::kNoQuorum);
 }
 
+TEST(RecoveryOfAnUpgradedCluster, KeepsAFinalizationThatHasJustSucceeded) {
+  LeaseScenario scenario({.node_count = 11, .feature_level = kMinFeatureLevel});
+  ASSERT_TRUE(scenario.cluster.poll_until(
+      [&] {
+        const auto finalization = scenario.call_root(&RootClient::finalize_upgrade);
+        return finalization && finalization->feature_level() == kMaxFeatureLevel;
+      },
+      30s));
+
+  std::ranges::for_each(scenario.list_nodes(0, 5), &SimulatedNode::replace_anchor);
+  SimulatedClient& new_client = scenario.cluster.add_client();
+  scenario.root_epoch = new_client.call_root(&RootClient::recover_root).wait_for_result().value();
+
+  EXPECT_EQ(scenario.get_status().feature_level(), kMaxFeatureLevel);
+}
+
 TEST(RootLeaseOfAnUpgradedCluster, OutlastsTheFinalization) {
   LeaseScenario scenario({.node_count = 11, .feature_level = kMinFeatureLevel});
   ASSERT_TRUE(scenario.cluster.poll_until(

@@ -309,6 +309,22 @@ TEST_P(TenantRecovery, KeepsTenantsWithTheirVolumesAndKeys) {
   EXPECT_EQ(get_tenant("empty").quota_bytes(), kMiB);
 }
 
+// The survivors are the voters on standby, which have not applied the deletion.
+TEST_P(TenantRecovery, KeepsADeletionThatOnlyTheAccessTablesHave) {
+  create_tenant("deleted");
+  cluster.advance_time(2s);
+  ASSERT_OK(call_root(&RootClient::delete_tenant, "deleted"));
+  std::vector<SimulatedNode*> voters = get_voters(get_root_id());
+  std::ranges::stable_sort(voters, std::greater(), [this](const SimulatedNode* node) {
+    return node->get_data_plane()->get_usage(get_root_id())->applied_index;
+  });
+
+  std::for_each_n(voters.begin(), GetParam(), std::mem_fn(&SimulatedNode::replace_anchor));
+  root_epoch = call_root(&RootClient::recover_root).value();
+
+  EXPECT_ERROR(call_root(&RootClient::find_tenant, "deleted"), ErrorCode::kNotFound);
+}
+
 INSTANTIATE_TEST_SUITE_P(LostVoters, TenantRecovery, testing::Values(3, 5));
 
 }  // namespace
