@@ -19,4 +19,6 @@ An independent tester found a third case: without inotify, a `chmod` that keeps 
 **A rename that is hidden by a later change.** The creation of an entry sets the ctime too, and the kernel keeps no other trace. To fail for every new ctime would fail each job that writes beside its directory.
 
 **A brief cover.** The earlier entry shows that no interface names a mount that has left. To fail after any change of the table during a pause would fail every paused job on a machine where another one starts.
-A slave of the job's mount in a private namespace would record a cover on the directory itself, though not one above it. It needs root, and makes the job's mount shared, so the mounts of a container with a bind mount of it could propagate back. It was not built.
+A slave of the job's mount in a private namespace would record a cover on the directory itself, though not one above it. It needs root, and makes the job's mount shared, so the mounts of a container with a bind mount of it could propagate back.
+A later prototype polled the mount table of such a namespace, in one run on Linux 7.3. It reported a cover on the directory after that had left, and no unrelated mount. But it missed a cover on an ancestor.
+It also gave the same event for a read-only mount inside the directory, and for a mount inside a bind copy, which are both allowed. The event names no mount, so a job that mounts anything there would fail, or would hide a cover. It was not kept.

@@ -85,6 +85,7 @@ The guess was that mounts with the nice value -20 starve their own renewals, or 
 
 A mount works only for a request of its command, or on a timer. So the commands keep advancing unless the timers alone fill the machine, and those are the subject of [the fixed cost](job-fixed-cost.md).
 Giving up the priority under overload was therefore not built: it failed more jobs, and would delay deferred changes. The lapses on the slowest machines of a fleet were not reproduced, so their known issue stays.
+`test_busy_jobs_leave_another_process_half_of_its_share` shows the starvation, though no lapse. In one run, a process beside 75 jobs got 0.17% of their CPU, where an equal share is 1.3%.
 
 ## What stands in the way
 

@@ -11,7 +11,7 @@ from harness.programs import run_command
 from harness.waiting import wait_until
 
 JOB_COUNT = 75
-BUSY_SCRIPT = "echo started; while :; do echo data > $0/file; mv $0/file $0/old; done"
+BUSY_SCRIPT = "echo started; while :; do echo data > $0/file; done"
 # Prints the share of one CPU that it gets. It stands for a VPN that carries the jobs' packets.
 SERVICE_SCRIPT = """
 import time
