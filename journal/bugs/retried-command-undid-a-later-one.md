@@ -13,3 +13,9 @@ A client whose earlier attempts were all refused starts its count again, so a me
 **Cost.** If the leader fails after it has received such a command, and before it has committed it, the command now gives `unknown_outcome`. Its retry used to succeed. Storing the call's id in each record would avoid that, but changes three formats.
 
 **Tests.** `DelayedRequest.ARetryDoesNotRepeatACancelledDrain`, and the five tests after it.
+
+## The fix failed an upgrade in a warm restart
+
+In seed 5010159 of the simulator, the root leader's daemon restarted as it received the start of an upgrade, and the retry got `unknown_outcome`. A warm restart must fail no operation.
+Only a later upgrade replaces the record of an earlier one. So that retry is now refused only if another upgrade has ended since the call began, or with `busy` while one runs. A finished record keeps the time of its end in the field for its next restart.
+An upgrade that ends within the few milliseconds of such a retry still causes the error. The tests are `DelayedRequest.ARetryStartsAnUpgradeThatAWarmRestartHasLost` and the one after it.

@@ -12,3 +12,8 @@
 **Cost.** A failover that needs a supplier takes up to 275 ms longer.
 
 **Test.** `CopyLog.SuppliesBothVotersIfTheLongerLogHasACorruptEntry`.
+
+## Clients repeated their reads without a delay
+
+In seed 5009216, a client sent a read every 150 µs while a supplier led. The supplier refused each read as if it did not lead, and answered the client's next probe as the leader, which ends the client's delay.
+It now asks for a retry, as it does for other requests. The test is `CopyLog.MakesNoClientRepeatItsReadWithoutADelayWhileItSupplies`.

@@ -440,7 +440,8 @@ void Controller::start_request(const RequestOrigin& origin, const control::Reque
     return context_.respond_done(origin, authorization);
   }
   if (is_repeated) {
-    if (const Result<void> check = check_repeated_change(state_, request); !check) {
+    const GroupTime now = context_.store.get_group_time();
+    if (const Result<void> check = check_repeated_change(state_, request, now); !check) {
       return context_.respond_done(origin, check);
     }
   }

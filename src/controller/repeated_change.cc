@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/error.h"
+#include "control/fair_request_queue.h"
 #include "controller/catalog/cache_publisher.h"
 
 namespace ramvol {
@@ -13,8 +14,17 @@ bool would_change_quota(ClusterState& state, const control::TenantChange& change
                                tenant->record.quota_bytes() != change.quota_bytes());
 }
 
+// Only a later upgrade replaces the record of this one. While that runs, the request is refused.
+bool would_follow_later_upgrade(const control::UpgradeRecord& upgrade,
+                                const control::Request& request, GroupTime now) {
+  return upgrade.has_request() && upgrade.state() != control::UPGRADE_RUNNING &&
+         upgrade.request().upgrade_id() != request.start_upgrade().upgrade_id() &&
+         GroupTime(Duration(upgrade.next_restart_time_ns())) >= now - get_call_age(request);
+}
+
 // Returns the command that shows the record which `request` would change, or else null.
-const char* find_inspection_command(ClusterState& state, const control::Request& request) {
+const char* find_inspection_command(ClusterState& state, const control::Request& request,
+                                    GroupTime now) {
   switch (request.body_case()) {
     case control::Request::kDrainNode: {
       const Node* node = state.find_node_by_name(request.drain_node().name());
@@ -23,9 +33,7 @@ const char* find_inspection_command(ClusterState& state, const control::Request&
                  : nullptr;
     }
     case control::Request::kStartUpgrade:
-      return state.get_upgrade().request().upgrade_id() != request.start_upgrade().upgrade_id()
-                 ? "status"
-                 : nullptr;
+      return would_follow_later_upgrade(state.get_upgrade(), request, now) ? "status" : nullptr;
     case control::Request::kCancelUpgrade:
       return state.get_upgrade().state() == control::UPGRADE_RUNNING ? "status" : nullptr;
     case control::Request::kCreateTenant:
@@ -46,8 +54,9 @@ const char* find_inspection_command(ClusterState& state, const control::Request&
 
 }  // namespace
 
-Result<void> check_repeated_change(ClusterState& state, const control::Request& request) {
-  const char* command = find_inspection_command(state, request);
+Result<void> check_repeated_change(ClusterState& state, const control::Request& request,
+                                   GroupTime now) {
+  const char* command = find_inspection_command(state, request, now);
   if (command == nullptr) {
     return {};
   }

@@ -8,6 +8,7 @@ namespace ramvol {
 
 // Call it for a request of which an earlier attempt may have started. Fails with kUnknownOutcome if
 // it would change a record, since that attempt has then had no effect, or has been overridden.
-Result<void> check_repeated_change(ClusterState& state, const control::Request& request);
+Result<void> check_repeated_change(ClusterState& state, const control::Request& request,
+                                   GroupTime now);
 
 }  // namespace ramvol

@@ -27,16 +27,10 @@ def run_capped_link(case, seed):
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106)], ids=["cap", "upgrade"])
+@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106), (3, 3022)],
+                         ids=["cap", "upgrade", "late-answers"])
 def test_capped_link_on_a_seed_that_once_failed(case, seed):
     run_capped_link(case, seed)
-
-
-@pytest.mark.long_fault
-@mark_known_issue("on about one seed in 200, a sudden cap of a link causes an election",
-                  failure="count_elections()")
-def test_capped_link_on_a_failing_seed():
-    run_capped_link(case=3, seed=245)
 
 
 @mark_known_issue("writes wait for the end of a copy once its log is full",

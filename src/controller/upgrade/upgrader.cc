@@ -150,6 +150,7 @@ void Upgrader::finish_upgrade(control::UpgradeState state, const std::string& fa
               get_state_name(state), absl::CHexEscape(failure));
   control::UpgradeRecord record = state_.get_upgrade();
   record.set_state(state);
+  record.set_next_restart_time_ns(get_time().count());  // For check_repeated_change().
   record.set_failure(failure.substr(0, kMaxFailureLength));
   state_.set_upgrade(std::move(record));
 }

@@ -52,7 +52,9 @@ void ReadQueue::prefetch_entry(Bytes extents) const {
 
 void ReadQueue::add_read(const Requester& requester, const ClientRequest& request, Bytes extents) {
   if (!can_serve()) {
-    responder_.send_response(requester, Verdict::kNotLeader);
+    // After kNotLeader, a client would find a copying leader again, and resend without a delay.
+    const bool is_leader = !is_layer_ && raft_.get_leader() != nullptr;
+    responder_.send_response(requester, is_leader ? Verdict::kRetry : Verdict::kNotLeader);
     return;
   }
   prefetch_entry(extents);

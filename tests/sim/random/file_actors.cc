@@ -229,7 +229,7 @@ class FileReader : public FileActor {
         return finish_call(status.map([](const FileStatus&) {}));
       }
       mark_rare_branch("sim.held_file_deleted");
-      kernel_->get_session().confirm_directory(held_id_, [this](const auto& tree) {
+      kernel_->get_session().confirm_by_poll([this](const auto& tree) {
         if (tree && session_id_ && session_id_ == kernel_->get_session().find_session_id()) {
           client_.get_scheduler().report_violation(
               "{} has lost inode_id={} of volume_id={}, which its live session holds",

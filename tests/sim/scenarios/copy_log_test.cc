@@ -96,6 +96,29 @@ TEST_F(CopyLog, SuppliesItsEntriesToTheCompleteVoterAfterTheLossOfTheLeader) {
   finish_copy();
 }
 
+TEST_F(CopyLog, MakesNoClientRepeatItsReadWithoutADelayWhileItSupplies) {
+  write_texts_without_node_b();
+  node_a.kill_anchor();
+  int read_count = 0;
+  filter_frames(FrameAction::kDrop, [&](const Host&, const Host&, const Frame& frame) {
+    const auto request = parse_client_request(frame);
+    read_count += request && request->type == RequestType::kRead ? 1 : 0;
+    const auto message = parse_raft_message(frame);
+    return message && message->type == RaftMessageType::kTimeoutNow;
+  });
+  node_b.start_daemon();
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return node_c.get_status(volume_id)->leader_id == ReplicaId{3}; }));
+
+  const auto read = writer.start_read(0, 7);
+  cluster.advance_time(500ms);
+  clear_frame_filter();
+
+  EXPECT_LT(read_count, 50);
+  EXPECT_OK(read.wait_for_result());
+  finish_copy();
+}
+
 TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
   write_texts_without_node_b();
   node_c.stop_daemon();

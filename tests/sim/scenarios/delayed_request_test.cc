@@ -241,6 +241,38 @@ TEST_P(DelayedRequest, ARetryConfirmsItsOwnDrainInALaterLeadership) {
   EXPECT_OK(drain.wait_for_result());
 }
 
+TEST_P(DelayedRequest, ARetryStartsAnUpgradeThatAWarmRestartHasLost) {
+  ASSERT_OK(call_root(&RootClient::start_upgrade, "/opt/earlier", 0.1));
+  ASSERT_OK(call_root(&RootClient::cancel_upgrade));
+  cluster.advance_time(1s);
+  SimulatedNode& leader = cluster.get_leader(get_root_id());
+  filter_control_messages([&](const Host&, const Host& destination, const auto& envelope) {
+    return &destination == &leader && envelope.has_request() ? FrameAction::kDrop
+                                                             : FrameAction::kDeliver;
+  });
+  const auto start = client.call_root(&RootClient::start_upgrade, "/opt/ramvold", 0.1);
+  cluster.advance_time(10ms);
+  network.set_frame_filter({});
+
+  leader.crash_daemon();
+
+  EXPECT_OK(start.wait_for_result());
+}
+
+TEST_P(DelayedRequest, ARetryDoesNotStartAnUpgradeAfterALaterOne) {
+  cluster.get_node(1).stop_daemon();  // The upgrade waits, so the root leader does not restart.
+  cluster.get_node(2).stop_daemon();
+  cluster.advance_time(4s);
+  const auto start = call_with_lost_answer(&RootClient::start_upgrade, "/opt/ramvold", 0.1);
+  ASSERT_OK(call_root(&RootClient::cancel_upgrade));
+  ASSERT_OK(call_root(&RootClient::start_upgrade, "/opt/later", 0.1));
+  ASSERT_OK(call_root(&RootClient::cancel_upgrade));
+  reconnect_client();
+
+  EXPECT_ERROR(start.wait_for_result(), ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(get_status().upgrade().state(), control::UPGRADE_CANCELLED);
+}
+
 TEST_P(DelayedRequest, ARetryDoesNotCancelALaterUpgrade) {
   cluster.get_node(1).stop_daemon();  // The upgrade waits, so the root leader does not restart.
   cluster.get_node(2).stop_daemon();
