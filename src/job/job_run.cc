@@ -154,9 +154,10 @@ class JobRun {
                         "reach the volume",
                         request->options.directory);
     }
-    return combine_results(volumes.check_operations(), volumes.check_visibility().and_then([&] {
-      return volumes.check_covered_directories();
-    }));
+    // This can fail because of an outer volume, whose own error then comes first.
+    const Result<void> result =
+        volumes.check_visibility().and_then([&] { return volumes.check_covered_directories(); });
+    return combine_results(volumes.check_operations(), result);
   }
 
   [[nodiscard]] Result<void> check_supervisor() const {
