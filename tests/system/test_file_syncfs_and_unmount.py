@@ -52,7 +52,7 @@ def congest_connection(writer):
 
 
 def list_probe_threads(process):
-    """Only those have a socket and lack /dev/fuse in their descriptor tables."""
+    """Return those and the notifiers, whose descriptor tables have a socket but no /dev/fuse."""
 
     def is_probe(thread_id):
         targets = list(map(os.readlink, Path(f"/proc/{thread_id}/fd").iterdir()))
