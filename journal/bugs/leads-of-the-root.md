@@ -11,7 +11,7 @@ From independent, model-run tests of 0.2.0.
 | Keys `a,b,a`; a layer that is lost during a clone's creation | [Fixed](cache-fallback-skipped.md) |
 | A timeout of `--finalize` says that nothing changed | By reading: it gives `unknown_outcome` once a node may be marked |
 | `node remove` accepts a reconnecting node | By reading: it refuses until the node is `suspect` |
-| `volume list` takes 10 to 17 s under root faults | Not run. Each page of 200 volumes has its own timeout of 8.5 s |
+| `volume list` takes 10 to 17 s under root faults | Not reproduced with one fault: 1,000 volumes on five nodes took 0.06 s, 0.09 to 0.11 s with a killed leader, and 2.2 to 2.3 s with a paused one (three runs each). Each page of 200 volumes has its own timeout of 8.5 s, so a series of faults can add up |
 | A sealed volume grows after a root failover | [Fixed](ttl-update-confirmed-too-early.md) |
 | Exit code 0 without a publication | By reading: as [documented](../../docs/caches.md), with a warning |
 | A second upgrade within 10 s of finalizing | Not reproduced in eight runs with anchors of 0.1.0: to 0.1.0 during and after finalizing, to 0.2.0, and to daemons that fail or crash |

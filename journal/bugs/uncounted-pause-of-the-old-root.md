@@ -27,5 +27,18 @@ The request times now increase strictly, since a stopped clock would give reques
 | The same across a pause of the leader: median and maximum of 16 sizes of the cluster | 1.31 s, 2.37 s | 1.27 s, 2.54 s |
 
 
+These are from real programs: `bench/job_starts.py --nodes 40 --mode pipeline --seconds 6`, three alternating runs on four CPUs of a machine with a load average near 100. No job failed.
+
+| Jobs per second | | Before | After |
+|---|---|---|---|
+| 50 | The median start (ms) | 10.7, 13.7, 14.6 | 23.0, 24.8, 23.9 |
+| | The leader's CPU time per job (ms) | 2.5, 2.7, 2.3 | 3.9, 3.6, 3.0 |
+| | Its packets per job | 68, 67, 64 | 125, 121, 91 |
+| 400 | The median start (ms) | 85, 482, 277 | 142, 92, 232 |
+| | The leader's CPU time per job (ms) | 0.57, 0.57, 0.44 | 0.51, 0.56, 0.54 |
+| | Its packets per job | 23, 21, 21 | 24, 26, 24 |
+
+A leader that is not busy pays nearly one round for each answer, and here all the grantors shared three CPUs with the jobs. A busy one shares each round among many answers.
+
 **Tests.** `RootLease.EndsDuringAPauseThatTheLeadersClockDoesNotCount`, `DelaysNoAnswerForOneSilentGrantor` and `AsksTheOtherGrantorsIfSeveralAreSilent`.
 `PassesToTheNextLeaderWithoutANewGrant` asserted what this fix gives up, and is replaced by `IsConfirmedForTheNextLeaderByOneRound`. `BusyLeader.GetsAboutOneReportForEachNewReplica` keeps its bound for all other reports, and has a second one for grants.

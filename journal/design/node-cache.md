@@ -87,3 +87,6 @@ So the earlier 4.8 s of a first read did not recur, without a change that explai
 | 15 nodes, 39 jobs on 15 CPUs, 600 MB | 0.84 / 0.87 / 0.77 | 18.6 / 3.7 / 7.4 |
 
 The target of twice the p99 is missed. The 0.55 to 1.47 s of `edc7ec71` are from 1 GB with shared CPUs, so these runs do not show what the fixes gained.
+
+A small run on the final code of 0.5.0 shows no delay from the cache itself: 16 jobs read 100 MB on eight nodes, all on four CPUs of a busy machine. In two alternating runs, the p99 rose from 4.9 and 3.8 ms to 11.3 and 13.1 ms with the cache,
+and from 3.4 and 3.7 ms to 19.4 and 11.6 ms without it. That says nothing about the large run.
