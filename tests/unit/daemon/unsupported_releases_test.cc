@@ -19,7 +19,9 @@ std::string encode_local_record(std::uint32_t feature_level, const std::string& 
 TEST(StoredCluster, IsAbsentOnAnEmptyNode) {
   const TestSegment test;
   EXPECT_TRUE(check_stored_cluster(test.get_memory()));
-  EXPECT_TRUE(check_stored_cluster(std::vector<std::byte>(sizeof(FixedRegions))));
+  const MutableBytes regions = test.get_memory().first(sizeof(FixedRegions));
+  std::ranges::fill(regions, std::byte{});
+  EXPECT_TRUE(check_stored_cluster(regions));
 }
 
 TEST(StoredCluster, IsRefusedAfterAnInterruptedFinalization) {
