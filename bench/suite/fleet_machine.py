@@ -33,6 +33,7 @@ EVENT_PATTERNS = {
     "rebuild": r"volume=(\S+) moves to (.*)",
     "dead": r"node=(\S+) is dead",
     "suspect": r"node=(\S+) is suspect",
+    "slow": r"node=(\S+) is slow",
     "copy pass": r"volume_id=(\d+) replica_id=\d+ finished a copy pass",
     "crash": r"ended on signal (4|6|7|8|11) ",
 }

@@ -20,7 +20,7 @@ ROOT_NAME = "(root)"
 MAX_CLOCK_ERROR_SECONDS = 0.1
 TRANSFER_SECONDS = 0.5  # A transfer takes a second term if it meets a voter's restart.
 MAX_SHORT_JOB_SECONDS = 3  # On the lost machine, a job this close to the loss may fail.
-PERMITTED_EVENTS = ("suspect", "transfer", "copy pass", "root leader")
+PERMITTED_EVENTS = ("suspect", "slow", "transfer", "copy pass", "root leader")
 MAX_LISTED_FAILURES = 8  # Of each phase and kind.
 
 
@@ -135,11 +135,13 @@ class FleetReport:
         cut_nodes = {name for fault in faults if "peer" in fault
                      for index in (fault["machine"], fault["peer"])
                      for name in self.layout.list_nodes(index)}
-        # An overloaded root leader and a capped node hand over their leaderships deliberately.
+        # An overloaded root leader, and a capped or slow node, hand over their leaderships.
         handover_nodes = {event["node"] for event in self.events if event["kind"] == "root leader"
                           and event["time"] < phase.end_time}
         handover_nodes |= {name for fault in faults if fault["fault"].startswith("cap")
                            for name in self.layout.list_nodes(fault["machine"])}
+        handover_nodes |= {event["arguments"][0] for event in self.events if event["kind"] == "slow"
+                           and event["time"] < phase.end_time}
         counts = dict.fromkeys(("election", "handover", "root election", "rebuild", "suspect",
                                 "dead", "copy pass"), 0)
         forbidden_count = 0

@@ -9,3 +9,8 @@
 **Fix.** That batch writes the record too.
 
 **Test.** `test_used_bytes_omit_a_deleted_file_after_a_writer_without_changes`.
+
+## A file that was unlinked while it was open
+
+Another independent tester found that such a file stayed in `used_bytes` after `run --seal`. The record is written beside transactions, and the last close is none. The seal now writes it too.
+A volume that is not sealed keeps that figure until its next writer or its seal. `test_used_bytes_of_a_sealed_volume_omit_a_file_that_was_unlinked_while_open` shows it.

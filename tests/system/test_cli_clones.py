@@ -156,6 +156,16 @@ def test_used_bytes_omit_a_deleted_file_after_a_writer_without_changes(cluster):
     cluster.run("volume", "clone", "files", "clone", "--size", "8MiB")
 
 
+def test_used_bytes_of_a_sealed_volume_omit_a_file_that_was_unlinked_while_open(cluster):
+    directory = cluster.make_path("mount")
+    script = "dd if=/dev/urandom of=$0 bs=1M count=20 conv=fsync; exec 3<$0; rm $0"
+    cluster.run("run", "--volume", f"files:{directory}", "--size", "64MiB", "--async", "--seal",
+                "--", "sh", "-ec", script, directory / "file")
+
+    assert cluster.get_volume_info("files")["used_bytes"] < 2 * MIB
+    cluster.run("volume", "clone", "files", "clone", "--size", "8MiB")
+
+
 def test_creation_after_a_seal_gets_the_released_reservation(start_cluster):
     cluster = start_cluster(3)
     size = cluster.list_nodes()[0]["capacity_bytes"] * 2 // 3 // MIB * MIB

@@ -371,7 +371,8 @@ std::uint64_t estimate_inherited_bytes(const JournalState& state,
 
 }  // namespace
 
-// Only beside a transaction: a batch of its own could fail a mount that has nothing to save.
+// Only beside a transaction or a seal: a batch of its own could fail a mount that has nothing to
+// save.
 void JournalWriter::update_usage_record() {
   const std::uint64_t used_bytes = get_size_with_orphans(InodeUse::kOpen).page_count * kPageSize;
   const std::uint64_t reclaimable_bytes = get_tree().get_page_count() * kPageSize - used_bytes;
@@ -478,6 +479,9 @@ void JournalWriter::delete_orphans(bool keeps_recent_orphans) {
 // only work of a writer, and a usage record counts only if it is from the last one.
 void JournalWriter::write_index(std::function<void()> callback) {
   if (!check_failure() || !checkpointer_.needs_index()) {
+    if (check_failure() && has_changes()) {
+      update_usage_record();  // The last close of an unlinked file is no transaction.
+    }
     callback();
     return;
   }

@@ -46,7 +46,8 @@ class JournalWriter {
   // See OrphanQueue::take_closed_orphans().
   void delete_orphans(bool keeps_recent_orphans);
 
-  // See Checkpointer::write_index(). Does nothing for a small tree, or if the writer has ended.
+  // See Checkpointer::write_index(). For a small tree, it only updates the usage record. Does
+  // nothing if the writer has ended.
   void write_index(std::function<void()> callback);
 
   // Calls `callback` once all transactions so far are acknowledged.
