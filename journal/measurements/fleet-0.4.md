@@ -48,13 +48,33 @@ A first start of this run was discarded: one machine did not accept its files fo
 
 ## The run at feature level 3
 
-**C6 is missed.** [Scale](../../docs/scale.md#a-fleet-on-100-machines) has the figures of this run of `f5f35a7a`, on the same 100 machines. It began with 0.4.0, so its upgrades replaced the daemons with the same binary.
+**C6 is missed.** These are the figures of a run of `f5f35a7a`, on the same 100 machines. It began with 0.4.0, so its upgrades replaced the daemons with the same binary.
 It ended after the source was frozen, so **none of its failures is fixed**. It also lacks the later changes to saturated leaders and proxied links. The run took about 110 core-hours.
 
 ```sh
 sudo bench/fleet.py run --hosts "$hosts" --host-index "$index" --secret-file secret --start-at "$start" --output "$output" --linger 100 \
   --plan start:20,fill:60,attach:60,steady:20,upgrade:100,pause:22,cut:15,cache:30,starts:12,starts+pause-root:22,starts+kill-root:15,steady:25,upgrade+cap:70,steady:25,starts+peak-starts:20,steady:25,cap-root:45,steady:20,lose:40
 ```
+
+| Phase | Writes per second | Their p99, ms | Whole jobs; failed | Their p50, p99, s | Other results |
+|---|---|---|---|---|---|
+| No fault | 235,700 | 160 | 141; 0 | 36, 123 | **27 attachments** whose leader lacks CPU time fail before or after this phase |
+| An upgrade of all daemons in 99 s, **shortened** from ten minutes | 249,900 | 103 | 369; 0 | 33, 105 | One election, of a volume that is being deleted |
+| 30 daemons pause for 12 s | 234,400 | 84 | 159; 0 | 31, 94 | **Two attachments** expire. A second replica of each lacks CPU time |
+| A pair of machines is cut | 237,200 | 80 | 136; 0 | 33, 152 | No election |
+| 300 jobs read one cache, **scaled down** to 96 MiB | 225,800 | 211 | 177; 0 | 33, 152 | They take 48 s at p50 and 106 s at p99. In the first 27 s, the busiest node sends 1.17 times the cache's size |
+| 200 jobs start per second | 239,400 | 898 | 133; 0 | 35, 152 | A start takes 0.31 s at p50 and 9.0 s at p99 |
+| The same, and the root leader pauses | 239,800 | 189 | 153; 0 | 36, 152 | 0.43 s and 6.4 s. **Nine attachments** whose leader lacks CPU time fail from here on |
+| The same, and it is killed | 231,400 | 371 | 127; 0 | 35, 152 | 0.40 s and 2.2 s |
+| An upgrade while one link is capped to a quarter of its load | 261,700 | 73 | 324; 0 | 29, 124 | No election or rebuild |
+| 2,000 jobs start per second for 20 s | 244,700 | 56 | 154; 0 | 31, 53 | None fails, but the root **starts only about 1,350 per second**. A start takes 5.7 s at p50, and 9.9 s at most |
+| The root leader's link is capped to a quarter | 233,600 | 51 | 193; **12** | 32, 113 | No election, and no further attachment fails |
+| A machine is lost | 234,100 | 66 | 212; 0 | 30, 77 | The root starts 1,009 rebuilds. **Eight attachments** fail, each with a replica that lacks CPU time |
+
+The p99 of the writes is the median over all machines and seconds. A machine that lacks CPU time queues its own writes for up to 161 s, and a rate above 250,000 includes such a backlog.
+Nine tenths of the 2,000 starts are the calls of `ramvol run` without its process and mount.
+
+Five machines recorded [one history](../../docs/history-checker.md#on-separate-machines) of 693,764 operations. **It violates no rule about data or errors.** It has 21 late takeovers, and 25 operations of over 10 s.
 
 | The same plan, one run each | Level 2 | Level 3 |
 |---|---|---|
