@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/attempt_number.h"
 #include "control/fair_request_queue.h"
 
 namespace ramvol {
@@ -40,13 +41,14 @@ std::optional<AttemptFence::Admission> AttemptFence::admit_request(control::Requ
     const Time call_time = std::min(deadline, now + 1h) -
                            std::clamp<Duration>(Duration(request.timeout_ns()), 0s, 1h) -
                            get_call_age(request);
-    operation->may_have_started = attempt.number() > 1 && call_time < start_time_;
+    operation->may_have_started = call_time < start_time_;
     check_times_.emplace_back(now + 2 * kOperationRetentionMargin, key);
   }
   if (attempt.number() <= operation->latest_number) {
     return std::nullopt;
   }
   operation->latest_number = attempt.number();
+  operation->may_have_started &= !is_first_of_series(attempt.number());
   operation->expiry_time = now + time_left + kOperationRetentionMargin;
   request.set_timeout_ns(std::min(request.timeout_ns(), time_left.count()));
   return Admission{attempt.number(), operation, deadline};

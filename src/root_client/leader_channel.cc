@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "control/attempt_number.h"
 #include "control/control_tuning.h"
 #include "control/encoding.h"
 
@@ -161,14 +162,11 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
   request.set_call_age_ns((operation.send_time - operation.start_time).count());
   if (operation.unresolved_count == 0) {
     operation.first_sequence = leader_clock_ ? leader_clock_->next_sequence() : 0;
-    // The earlier attempts have had no effect, so the leader must not take this one for a retry.
-    if (!may_retry_late(request)) {
-      operation.random_id.reset();
-      operation.resolved_count = operation.attempt_count;
-    }
   } else if (operation.first_sequence != 0) {
     mark_as_retry(request, operation.first_sequence);
   }
+  operation.fence_number = get_next_attempt_number(
+      operation.fence_number, operation.unresolved_count == 0 && !may_retry_late(request));
   ++operation.unresolved_count;
   ++operation.attempt_count;
   if (is_mutation(request) && leader_clock_) {
@@ -177,7 +175,7 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
     }
     control::Attempt& attempt = *request.mutable_attempt();
     attempt.set_operation_id(*operation.random_id);
-    attempt.set_number(operation.attempt_count - operation.resolved_count);
+    attempt.set_number(operation.fence_number);
     // The clock was read before leader_answer_time_, so this deadline is not later than the call's.
     *attempt.mutable_deadline() = *leader_clock_;
     attempt.mutable_deadline()->set_time_ns(

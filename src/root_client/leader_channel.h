@@ -46,7 +46,7 @@ class LeaderChannel {
     Time send_time{};
     std::optional<std::uint64_t> random_id;  // Once an attempt has carried it.
     std::uint32_t attempt_count = 0;
-    std::uint32_t resolved_count = 0;    // Of the attempts before the first one with random_id.
+    std::uint32_t fence_number = 0;      // The latest Attempt.number.
     std::uint32_t unresolved_count = 0;  // Attempts that may have taken effect.
     // The leader's next sequence before the first of those. 0 if unknown.
     std::uint64_t first_sequence = 0;

@@ -1,6 +1,7 @@
 // The Controller's handling of the requests for clones, caches and updates of volumes.
 #include "base/error.h"
 #include "base/feature_level.h"
+#include "control/attempt_number.h"
 #include "control/limits.h"
 #include "controller/catalog/cache_publisher.h"
 #include "controller/catalog/clone_source.h"
@@ -42,7 +43,8 @@ void Controller::start_clone_request(const RequestOrigin& origin, const control:
           !deletion) {
         return context_.respond_done(origin, deletion);
       }
-      if (!lookup && (request.attempt().number() == 1 || request.delete_cache().was_absent())) {
+      if (!lookup &&
+          (is_first_of_series(request.attempt().number()) || request.delete_cache().was_absent())) {
         return context_.respond_done(origin, lookup);
       }
       return respond_after_key_change(origin, key, std::nullopt);

@@ -232,6 +232,43 @@ TEST_P(DelayedRequest, ARetryDoesNotRepeatACancelledDrainInALaterLeadership) {
   EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
 }
 
+// The leader never sees the first attempt, which seems to be redirected. Its copy later takes the
+// place of a second cancellation.
+TEST_P(DelayedRequest, ACopyOfARefusedAttemptDoesNotRepeatACancelledDrain) {
+  SimulatedNode& node = cluster.get_node(6);
+  control::Request first_attempt;
+  int attempt_count = 0;
+  network.set_packet_editor([&](const Host& source, const Host& destination, Packet& packet) {
+    auto envelope = parse_envelope(packet.get_frame());
+    if (envelope && &source == &client && envelope->request().has_drain_node()) {
+      control::Request& request = *envelope->mutable_request();
+      if (++attempt_count == 1) {
+        first_attempt = request;
+        request.mutable_attempt()->set_operation_id(1);
+        request.mutable_drain_node()->set_name("absent");
+      } else if (attempt_count == 4) {
+        request = first_attempt;
+      }
+    } else if (envelope && &destination == &client && attempt_count == 1 &&
+               envelope->response().has_error()) {
+      envelope->mutable_response()->mutable_redirect();
+    } else {
+      return;
+    }
+    packet.content = envelope->SerializeAsString();
+    packet.body_bytes = packet.content.size();
+  });
+
+  for (const bool is_draining : {true, false, false}) {
+    EXPECT_OK(
+        client.call_root(&RootClient::drain_node, node.get_name(), is_draining).wait_for_result());
+  }
+
+  network.set_packet_editor({});
+  EXPECT_GE(attempt_count, 4);
+  EXPECT_EQ(get_node_summary(node).state(), control::NODE_UP);
+}
+
 TEST_P(DelayedRequest, ARetryConfirmsItsOwnDrainInALaterLeadership) {
   const auto drain =
       call_with_lost_answer(&RootClient::drain_node, cluster.get_node(6).get_name(), true);
