@@ -111,6 +111,21 @@ its reach. The checker tolerated that, and no longer does (`RootAndVolumeLoss.*`
 - One seed found no progress for 10 s with only the leader paused. Its heartbeats, which an earlier fault had
   delayed by up to 12 s, kept arriving. The end of the faults now delivers all delayed frames.
 
+## New seeds for 0.5.0
+
+Of 15,000 new seeds at `4a1d4e0f`, three failed. Some thousands more ran on later commits, mostly with memory errors, jitter or clock rates 20% off. Those runs were stopped without a count.
+
+| Seed | Cause | State |
+|---|---|---|
+| 2005563 | [A takeover waited for the leases of 0.4.0](../bugs/consecutive-waits.md#the-same-wait-for-the-leases-of-040) | Fixed |
+| 2010435 | [A corrupt entry that only a copy log had](../bugs/corrupt-pinned-entry.md) | Fixed |
+| 2011093 | [A series of faults](../bugs/series-of-faults.md) | Fixed |
+| 5009216 | [A busy loop of reads at a supplier](../bugs/supplier-chose-corrupt-voter.md) | Fixed |
+| 5010159, 6001585, 6001997 | [Two regressions of the fix for retried commands](../bugs/retried-command-undid-a-later-one.md) | Fixed |
+| 5004346 | A paused reader's session had ended, as it must after a reset of its connection. The check asked the reader's lease, which its frozen clock had kept valid. It now sends a poll | Fixed in the check |
+| 5043490 | Four faults in a row delayed a reader's loads, beside a writer that made a checkpoint at nearly every change. The reader gave up [after 6 s of loads](../bugs/outage-counted-as-reloads.md) | Open, with no attempt |
+| 1202109 | It failed for 0.4.0, then passed by chance. The successor waits 6.4 s for its attachment, and then reads 2.1 MB and writes over 1 MB through a budget that the seed limits to 56 KB | Open. It has moved from `seeds.txt` to a test that is expected to fail |
+
 ## The runs of 0.4.0
 
 The machine had a load of 50 to 200, and its host withheld up to half of the CPU time. So the planned sizes were not reached before the code was frozen.

@@ -33,6 +33,12 @@ def test_capped_link_on_a_seed_that_once_failed(case, seed):
     run_capped_link(case, seed)
 
 
+@mark_known_issue("a successor's large transfers add to its wait for the attachment",
+                  failure="has no successful write")
+def test_takeover_with_large_transfers_on_a_small_budget():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 1202109)
+
+
 @mark_known_issue("writes wait for the end of a copy once its log is full",
                   failure="writer.write_bytes(")
 def test_writes_beyond_a_full_copy_log():
