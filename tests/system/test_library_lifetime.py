@@ -3,8 +3,8 @@
 import pytest
 
 from harness.files import MIB
-from harness.front_ends import list_runtime_libraries
-from harness.programs import BUILD_DIRECTORY, RAMVOL, run_command
+from harness.front_ends import has_thread_sanitizer
+from harness.programs import BUILD_DIRECTORY, run_command
 
 
 @pytest.fixture
@@ -24,7 +24,7 @@ def run_case(cluster, name):
 
 @pytest.mark.parametrize("name", ["remaining_time", "fork", "exit_handler"])
 def test_program_passes(cluster, name):
-    if name == "fork" and any("libtsan" in path for path in list_runtime_libraries(RAMVOL)):
+    if name == "fork" and has_thread_sanitizer():
         pytest.skip("ThreadSanitizer supports no new thread in the child of a threaded process")
     run_case(cluster, name)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import raw_client
+from harness.front_ends import has_thread_sanitizer
 from harness.waiting import repeat_in_background
 
 MIB = 1 << 20
@@ -33,7 +34,9 @@ class Leader:
 
     def get_peak_memory_bytes(self):
         status = Path(f"/proc/{self.node['daemon_pid']}/status").read_text()
-        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) * 1024
+        # ThreadSanitizer adds four bytes of shadow memory to each byte.
+        shadow_factor = 5 if has_thread_sanitizer() else 1
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) * 1024 // shadow_factor
 
     def check_write_and_read(self):
         data = os.urandom(4096)

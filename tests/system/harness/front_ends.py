@@ -14,7 +14,7 @@ from harness.cluster import Cluster
 from harness.processes import (
     is_alive, kill_processes, list_process_tree, send_signal, wait_for_exit
 )
-from harness.programs import run_command
+from harness.programs import RAMVOL, run_command
 from harness.waiting import wait_until
 
 
@@ -106,6 +106,10 @@ def list_runtime_libraries(path: Path) -> list[str]:
     return re.findall(
         r"/\S*/lib(?:asan|tsan|stdc\+\+)\.so\S*", run_command("ldd", path).stdout.decode()
     )
+
+
+def has_thread_sanitizer() -> bool:
+    return any("libtsan" in path for path in list_runtime_libraries(RAMVOL))
 
 
 def get_nbdkit_command(plugin_path: Path) -> list[str]:
