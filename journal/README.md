@@ -179,6 +179,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [Tests of mounts and jobs that 0.5.0 had weakened](bugs/reviewed-tests-of-0.5.0.md)
 - [The duration of `make test`](measurements/test-duration.md)
 - [Kernels, sanitizers, fuzzers and a minimal system for 0.4.0](measurements/platform-checks-0.4.md)
+- [Sanitizers, fuzzers and a minimal system for 0.5.0](measurements/platform-checks-0.5.md)
 - [Baseline](measurements/baseline.md)
 - [Past figures of blocks, faults and the peak load](measurements/past-figures.md)
 - [Performance of 0.2.0](measurements/performance-0.2.md)
