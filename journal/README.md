@@ -199,6 +199,7 @@ the code of its time; [docs](../docs) describe the current product.
 - [The main job at full size, with caches and outputs](measurements/main-job-0.5.md)
 - [C6 with version 0.4.0](measurements/fleet-0.4.md)
 - [C6 with version 0.5.0](measurements/fleet-0.5.md)
+- [Whole jobs with 0.5.0](measurements/whole-jobs-0.5.md)
 - [The fleet's figures before flow control by credits](measurements/first-fleet-figures.md)
 
 ## Bugs
