@@ -22,7 +22,7 @@ An overdue renewal that no member has answered now first opens links to two memb
 
 With both changes, the delegate of a job that also writes a volume made 61 connection attempts in 12 s while the replicas dropped all packets. The earlier bound for eight idle jobs was 24.
 The delegate now makes no call in that case. Its own attempts alternate between a voter and the same voter through one proxy, so it still has one connection at most.
-`RenewalsThroughProxy.TryOnePathAtATimeWhileTheGroupIsSilent` counts those attempts.
+`RenewalsBesideDisjointVolume.TryOnePathAtATimeWhileTheGroupIsSilent` counts those attempts.
 
 ## Reads had the same gap
 

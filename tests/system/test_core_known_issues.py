@@ -27,8 +27,8 @@ def run_capped_link(case, seed):
 
 
 @pytest.mark.long_fault
-@pytest.mark.parametrize(("case", "seed"), [(3, 5), (5, 106), (3, 3022)],
-                         ids=["cap", "upgrade", "late-answers"])
+@pytest.mark.parametrize(("case", "seed"), [(3, 5), (3, 245), (5, 106), (3, 3022)],
+                         ids=["cap", "second-cap", "upgrade", "late-answers"])
 def test_capped_link_on_a_seed_that_once_failed(case, seed):
     run_capped_link(case, seed)
 

@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from harness.files import get_kernel_version, requires_root
+from harness.front_ends import FrontEnd, is_mounted, run_front_end
 from harness.known_issues import mark_known_issue
 from harness.processes import pause_processes
 from harness.waiting import wait_until
@@ -146,6 +147,7 @@ def has_exit_start_event(process):
 def test_paused_job_tells_a_kill_from_the_end_of_the_container(cluster, ending):
     container = format_container(f"{OPEN_WRITER} & cat; {ending}")
     job = Job(cluster, "staged", f"echo $$; {container}")
+    wait_until((job.local_directory / "ready").exists, "the writer had written")
     wait_until(lambda: has_exit_start_event(job.process), "the job watched the container")
     with pause_processes([job.process]):
         job.finish_command()
@@ -219,10 +221,11 @@ def limit_descriptors(process_id):
 
 
 def test_publish_is_refused_once_after_a_writer_beyond_the_descriptor_limit(cluster):
-    with mount_private_directory(cluster, "--output", "artifact") as directory:
-        for process in psutil.process_iter(["cmdline"]):
-            if str(directory) in (process.info["cmdline"] or []):
-                limit_descriptors(process.pid)
+    directory = cluster.make_path("private")
+    process, log_path = cluster.spawn("mount", "--output", "artifact", directory, "--size", "8MiB")
+    with run_front_end(FrontEnd(directory, process, log_path), is_mounted):
+        assert not list(directory.iterdir())  # The mount has started once it answers.
+        limit_descriptors(process.pid)
         subprocess.run(["sh", "-c", MANY_WRITERS, directory], check=True)
         result = cluster.run("unmount", directory, "--publish", check=False)
         assert result.returncode == 1 and b"RLIMIT_NOFILE" in result.stderr

@@ -342,17 +342,12 @@ class RenewalsThroughProxy : public NodeRenewals, public testing::WithParamInter
 
   void TearDown() override { network.heal_partitions(); }
 
-  // Returns a volume that shares no node with the sealed one.
-  VolumeId create_other_volume() {
-    for (int index = 0;; ++index) {
-      const CreateVolumeOptions options{
-          fmt::format("other{}", index), {kMiB}, other_nodes[GetParam() ? 0 : 1]->get_name()};
-      const VolumeId other_id = create_files_volume(options).value().volume_id;
-      if (std::ranges::find_first_of(replicas, get_voters(other_id)) == replicas.end()) {
-        return other_id;
-      }
-    }
+  VolumeId create_nearby_volume(const std::string& name) {
+    const CreateVolumeOptions options{name, {kMiB}, other_nodes[GetParam() ? 0 : 1]->get_name()};
+    return create_files_volume(options).value().volume_id;
   }
+
+  virtual VolumeId create_other_volume() { return create_nearby_volume("other"); }
 
   void cut_from_replicas(const Host& host) {
     for (const SimulatedNode* replica : replicas) {
@@ -387,8 +382,23 @@ TEST_P(RenewalsThroughProxy, HoldATtlThatWasAddedWhileTheDelegateRenewed) {
   EXPECT_FALSE(is_retired());
 }
 
+// The other volume shares no node with the sealed one, so its writer needs no new connection.
+class RenewalsBesideDisjointVolume : public RenewalsThroughProxy {
+ protected:
+  VolumeId create_other_volume() override {
+    for (int index = 0;; ++index) {
+      const VolumeId other_id = create_nearby_volume(fmt::format("other{}", index));
+      if (std::ranges::find_first_of(replicas, get_voters(other_id)) == replicas.end()) {
+        return other_id;
+      }
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsLeaderLocal, RenewalsBesideDisjointVolume, testing::Bool());
+
 // A call would try all voters and proxies at once.
-TEST_P(RenewalsThroughProxy, TryOnePathAtATimeWhileTheGroupIsSilent) {
+TEST_P(RenewalsBesideDisjointVolume, TryOnePathAtATimeWhileTheGroupIsSilent) {
   for (SimulatedNode* replica : replicas) {
     network.isolate_host(*replica);
   }
