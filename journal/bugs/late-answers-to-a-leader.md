@@ -10,7 +10,7 @@
 **Cost.** A link with a proxy carries up to two more pings each second.
 
 **R7.** With both fixes and those of [a series of faults](series-of-faults.md), the six cases of `CappedLink` passed on the 60 new seeds 4001 to 4060, and case 3 on 200 more. They dropped 3,294 packets on average, against 3,212 on 60 other seeds before.
-No seed is known to fail, so the expected failure on seed 245, which had passed by chance, is gone. One run had seemed to fail because the test subtracted a handover that had started no term.
+No seed is known to fail, so seed 245, which had passed by chance, must now pass. One run had seemed to fail because the test subtracted a handover that had started no term.
 
 ## Two scenarios that fail with other seed offsets
 

@@ -1,4 +1,4 @@
-#A second reader's verdicts on replaced tests
+# A second reader's verdicts on replaced tests
 
 A reader who wrote none of them read each change that removed or replaced lines of an existing test, from `0245c18` to `6bf13f4`. Of the planted bugs, only the one below was read.
 
@@ -233,3 +233,28 @@ Another model as second reader, which ran nothing, judged the last changes:
 
 `test_marker_follows_the_stores_to_a_file_that_another_thread_synchronizes` hung in 4 of 4 guests after a certain sequence of tests: its store waited for a write-back to the mount that it had paused.
 It now sets the mount's `min_ratio`, and passed that sequence on 6.1 and 6.12. That change had no second reader.
+
+## The last fixes of 0.5.0
+
+A reader who wrote none of them read each change of an existing test or checker since `4a1d4e0f`. A verdict comes from reading, unless it names a run.
+
+| Test | Verdict |
+|---|---|
+| Seed 7984, and seed 245 of `CappedLink` | **Restored.** They had been deleted with their expected failures. Both must now pass |
+| `RenewalsThroughProxy` | **Restored.** Its second volume had been moved to other nodes for a new test, which now has its own fixture |
+| Seed 1202109 | **Weaker.** It is an expected failure again, because [its bug was never fixed](../design/simulator.md#new-seeds-for-050) |
+| The fleet report | **Weaker.** It accepts the [documented handovers](../../docs/design/slow-nodes.md) of a slow node, but any number of them for the rest of the run. An election without a transfer still fails it |
+| `test_saturated_link_causes_no_error_or_election` | A handover of every volume now also proves the saturation. Errors and elections still fail it |
+| `test_limits.py`, `test_library_lifetime.py` | They are weaker only under ThreadSanitizer |
+| The simulator's check of held files | It asks the leader instead of a lease that a frozen clock extends. The planted bug `free_held_orphan` still fails it, on seeds 1 and 3 |
+| `RootLease.IsOutwaitedByARecoveryBeforeItServesNames` | As strict. It failed when the recovery's wait was removed |
+| `RootLease.IsConfirmedForTheNextLeaderByOneRound`, `BusyLeader`, `LateTimeoutOfSaturatedClient`, `test_file_readahead.py` | They assert the new behavior: a round of grants for each answer, an earlier timeout, and a writer's synchronous readahead. The bound on other reports is unchanged |
+| `CappedLink.count_elections`, `StoredCluster` | As strict. They no longer underflow or use unaligned memory |
+| `DelayedRequest`, `RootOverload`, `FailingPeers`, `OneWayCuts`, `MinimalBudget`, and the tests of read leases, killed writers, `syncfs`, queued NBD reads, early orphans and staged outputs | Stricter. They have tighter bounds, more cases, or no expected failure |
+
+The 60 new or changed cases of the mounts, jobs and commands ran 20 times, 12 at once on four CPUs, without an unexpected failure. Reading showed two races in `test_run_containers.py`, which are removed:
+
+- One test could kill its writer before the write that it expected.
+- Another read the command line of every process on the machine. That can block on another test's mount, and psutil can fail on a process that exits.
+
+Only tests in a guest call `sync`, so none waits for another test's paused writer. The new tests of a corrupt free page and of a drain beside a lost volume both fail with the programs of `4a1d4e0f`.
