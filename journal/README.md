@@ -535,6 +535,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [Two recoveries could both succeed after root voters were replaced](bugs/second-recovery-after-replaced-voters.md)
 - [A small, full node released entries before its leaders slowed down](bugs/small-pool-released-before-throttling.md)
 - [A volume that was created with two replicas did not survive one lost anchor](bugs/creation-returned-with-two-replicas.md)
+- [A pause beside a lagging follower ended attachments (partly open)](bugs/lagging-follower-ends-attachments.md)
 - [A large discard stalled three daemons](bugs/large-discard-stalled-daemons.md)
 - [A leader's uncommitted entries stopped its group, or filled its node](bugs/leader-kept-uncommitted-entries.md)
 - [A freed layer reappeared as `lost` after a root recovery](bugs/freed-layer-reappeared.md)

@@ -61,8 +61,8 @@ struct FlowTuning {
   // By TrafficClass. A grant commits behind uncommitted entries, and admission bounds those.
   static constexpr std::array<std::int64_t, 6> kClassWeights{0, 1, 8, 8, 32, 128};
   // In the root group, and below kRenewalRoundFeatureLevel, an entry that has been uncommitted for
-  // this long is overdue. Both ends then use at least overdue_budget_bytes, which takes a part of
-  // the link from the machine's other processes.
+  // this long is overdue. So is any entry of this age before the first commit of a term. Both ends
+  // then use at least overdue_budget_bytes, which takes a part of the link from other processes.
   Duration overdue_commit_time = 2s;
   std::uint64_t overdue_budget_bytes = 64 * kKiB;
 

@@ -58,15 +58,22 @@ struct Progress {
     return log.count_pages(match_index, log.get_last_index());
   }
 
+  // Returns the age of the entry after match_index, or zero if the log has no such entry.
+  [[nodiscard]] Duration get_lag_age(const RaftState& state) const {
+    const LogStore& log = state.store.log;
+    return match_index >= log.get_base_index() && match_index < log.get_last_index()
+               ? state.context.running_clock.get_last_time() -
+                     log.get_entry(match_index + 1).local_time
+               : Duration::zero();
+  }
+
   // If the other follower is lost, writes wait for this lag. So it is bounded in time too.
   [[nodiscard]] bool is_far_behind(const RaftState& state) const {
-    const LogStore& log = state.store.log;
     const Tuning& tuning = state.context.tuning;
-    const std::uint64_t lag_pages = get_lag_pages(log);
+    const std::uint64_t lag_pages = get_lag_pages(state.store.log);
     return lag_pages > tuning.max_follower_lag_pages ||
-           (lag_pages > tuning.max_follower_lag_pages / 32 && match_index >= log.get_base_index() &&
-            state.context.runtime.get_time() - log.get_entry(match_index + 1).local_time >
-                tuning.election_timeout);
+           (lag_pages > tuning.max_follower_lag_pages / 32 &&
+            get_lag_age(state) > tuning.election_timeout);
   }
 };
 

@@ -37,7 +37,10 @@ class RelayRoute {
       mark_rare_branch("raft.suspend_relay");
       suspend(now);
     }
-    is_open_ = may_relay && now >= resume_time_;
+    // Relayed entries take no turn. On a slow path, a backlog would delay all other groups, and
+    // each timeout would add another copy of it to the relay's queue.
+    is_open_ = may_relay && now >= resume_time_ &&
+               standby.get_lag_age(state) < state.context.tuning.election_timeout;
     if (is_open_ || !has_entries_in_flight(standby)) {
       return false;
     }

@@ -222,11 +222,17 @@ bool Replicator::acquire_turn(ConnectionId connection_id) {
 }
 
 // The larger budget of overdue entries makes a full link drop more packets. That is justified only
-// where logged renewals, or all jobs, wait for the commit.
+// where renewals, or all jobs, wait for the commit. Rounds of renewals wait for the first commit of
+// a term, and so for the lag that this member had under the previous leader.
 bool Replicator::is_commit_overdue() const {
+  const Duration overdue_time = state_->context.tuning.flow.overdue_commit_time;
+  if (state_->store.get_volume_state().applied_term != state_->get_term() &&
+      progress_.get_lag_age(*state_) > overdue_time) {
+    return true;
+  }
   return (state_->get_log_feature_level() < kRenewalRoundFeatureLevel ||
           is_root_volume(state_->store.identity->volume_id)) &&
-         state_->get_uncommitted_age() > state_->context.tuning.flow.overdue_commit_time;
+         state_->get_uncommitted_age() > overdue_time;
 }
 
 TrafficClass Replicator::select_traffic_class(LogIndex urgent_index) const {

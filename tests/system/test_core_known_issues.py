@@ -45,6 +45,12 @@ def test_writes_beyond_a_full_copy_log():
     run_disabled_test("sim_test", "CopyLog.DISABLED_TakesMoreWritesThanFitItsShareOfThePool")
 
 
+@mark_known_issue("a new leader confirms no renewal until its only follower has stored its lag",
+                  failure="failed_job_count")
+def test_attachments_survive_a_pause_beside_a_lagging_follower():
+    run_disabled_test("sim_test", "LaggingFollower.DISABLED_*")
+
+
 @mark_known_issue("a page that is corrupt on every remaining replica blocks a rebuild",
                   failure="wait_until_rebuilt()")
 def test_rebuild_with_an_irreparable_page():
