@@ -9,6 +9,7 @@ The returning follower rejected it, and the pin kept it in the log. The copy wai
 The copy log had the entry intact, but its voter supplies entries only while there is no leader.
 
 **Fix.** A leader steps down if a follower rejects a pinned entry that is corrupt. It already did so for an uncommitted one.
+At first it did so even while the voter with the copy log was down. An independent tester showed that the same leader was then elected again and again, and that no page could be read. It now waits until that voter answers.
 
 **Cost.** That group has at least one election.
 

@@ -126,6 +126,10 @@ Of 15,000 new seeds at `4a1d4e0f`, three failed. Some thousands more ran on late
 | 5043490 | Four faults in a row delayed a reader's loads, beside a writer that made a checkpoint at nearly every change. The reader gave up [after 6 s of loads](../bugs/outage-counted-as-reloads.md) | Open, with no attempt |
 | 1202109 | It failed for 0.4.0, then passed by chance. The successor waits 6.4 s for its attachment, and then reads 2.1 MB and writes over 1 MB through a budget that the seed limits to 56 KB | Open. It has moved from `seeds.txt` to a test that is expected to fail |
 
+**The fleet.** On 1,000 nodes at `4a1d4e0f`, 18 of the 20 scenarios passed, in 2 to 65 minutes and about 7 GB each. `lose-rack` was stopped after 50 minutes, in the middle of its rebuild, and then passed on 100 nodes.
+`lose-node` was stopped after 272 simulated seconds. Its rebuild had ended, but the scenario also waits for a status without any degraded volume, and the status kept listing volumes with "no leader has reported".
+We infer that those are the 200 that it creates each second, whose first reports are late in such a fleet. On 100 nodes, none of 400 statuses had one. `lose-root` found such a status after 237 s, so its `rebuild_seconds` means nothing. That is open.
+
 ## The runs of 0.4.0
 
 The machine had a load of 50 to 200, and its host withheld up to half of the CPU time. So the planned sizes were not reached before the code was frozen.

@@ -228,9 +228,13 @@ void Leader::check_payload(LogIndex index) {
     return;
   }
   mark_rare_branch("raft.corrupt_log_payload");
+  const auto can_supply = [&](const Progress& progress) {
+    return progress.match_index >= index && progress.is_responsive(state_.context);
+  };
   if (index > state_.get_commit_index()) {
     must_step_down_ = has_corrupt_tail_ = true;
-  } else if (index > state_.store.copy_log->pinned_index) {
+  } else if (index > state_.store.copy_log->pinned_index &&
+             std::ranges::any_of(replicators_, can_supply, &Replicator::get_progress)) {
     // Only a copy log has that entry, and its voter supplies it only while there is no leader.
     mark_rare_branch("raft.corrupt_pinned_payload");
     must_step_down_ = true;
