@@ -343,6 +343,8 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [A change through `timeout` did not count for its script](bugs/change-behind-process-group.md)
 - [The end of a container killed a writer, and its output was published (partly open)](bugs/container-killed-writer.md)
 - [More writers in containers went unnoticed, and a kill failed a complete job (partly open)](bugs/container-writers-unnoticed.md)
+- [A failure in bwrap was ignored after its outer process had ended, and awaited children counted as orphans (partly open)](bugs/bwrap-without-outer-process.md)
+- [The check beneath a nested mount failed complete jobs (partly open)](bugs/nested-mount-false-failures.md)
 - [A rename above a nested mount, and a cover in a chroot, went unnoticed](bugs/nested-rename-and-chroot-cover.md)
 - [A write beneath a nested mount, and a rename from another namespace, went unnoticed (partly open)](bugs/change-beneath-nested-mount.md)
 - [The audit log missed readers that attached through their node](bugs/audit-missed-node-attaches.md)

@@ -9,6 +9,7 @@
 
 #include "job/descendant_reaper.h"
 #include "job/job_descendants.h"
+#include "job/job_supervisor.h"
 #include "job/staging/process_inspection.h"
 #include "net/boot_clock.h"
 
@@ -23,7 +24,6 @@ bool is_namespace_ending(pid_t init_id) {
 
 // A shell starts a background process with these ignored.
 constexpr std::uint64_t kBackgroundSignals = get_signal_mask(SIGINT) | get_signal_mask(SIGQUIT);
-constexpr pid_t kBwrapCommandId = 2;
 
 // A shell has a handler for SIGCHLD.
 bool may_start_background_process(const ProcessStatus& init) {
@@ -119,12 +119,27 @@ void ContainerWriters::add_writer(const ProcessStatus& process, bool is_certain)
   if (!init) {
     return;
   }
-  // The kernel keeps no record of a first parent, but bwrap starts only one child.
   const bool is_bwrap = init->name == "bwrap";
   writer.is_bwrap_command = is_bwrap && process.inner_id == kBwrapCommandId;
-  writer.is_orphan = is_bwrap
-                         ? !writer.is_bwrap_command
-                         : is_certain && is_in_background && !may_start_background_process(*init);
+  const std::string runtime_name =
+      is_bwrap ? read_process_status(init->parent_id).value_or(ProcessStatus()).name : "";
+  // An empty name is that of a process which has just been reaped.
+  const bool has_runtime_exited = runtime_name.empty() || runtime_name == kSupervisorName;
+  if (writer.is_bwrap_command) {
+    // Its failure is unhandled if the parent of the first process exits before it.
+    writer.runtime_id = init->parent_id;
+    writer.runtime_pidfd = open_pidfd(writer.runtime_id).value_or(FileDescriptor());
+    const bool is_watched =
+        !has_runtime_exited &&
+        add_exit_event(*exit_events_, writer.runtime_pidfd.get(), writer.runtime_id);
+    writer.is_orphan = !is_watched && !has_process_exited(writer.pidfd);
+  } else if (is_bwrap && (has_runtime_exited || runtime_name == "bwrap")) {
+    // The kernel keeps no record of a first parent, but bwrap starts only one child in a namespace
+    // that it has created.
+    writer.is_orphan = true;
+  } else {
+    writer.is_orphan = is_certain && is_in_background && !may_start_background_process(*init);
+  }
   if (writer.is_bwrap_command && !is_certain) {
     bwrap_ids_.insert(init->parent_id);
   }
@@ -172,11 +187,13 @@ void ContainerWriters::read_exits() {
     const pid_t id = event.data.fd;
     if (id < 0) {
       init_events_.erase(-id);
-    } else if (writers_.contains(id)) {
+      continue;
+    }
+    if (writers_.contains(id)) {
       record_exit(id, id);
-      for (auto& [child_id, child] : writers_) {
-        child.is_orphan |= child.parent_id == id;
-      }
+    }
+    for (auto& [writer_id, writer] : writers_) {
+      writer.is_orphan |= writer.parent_id == id || writer.runtime_id == id;
     }
   }
 }

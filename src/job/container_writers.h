@@ -52,12 +52,15 @@ class ContainerWriters {
     FileDescriptor pidfd;
     pid_t init_id = 0;  // The first process of its namespace.
     pid_t parent_id = 0;
+    // For bwrap's command, the parent of that first process, which gets the exit code.
+    pid_t runtime_id = 0;
+    FileDescriptor runtime_pidfd;
     std::string name;
     bool is_certain = false;  // Otherwise only search_scripts() has found it.
     bool is_bwrap_command = false;
     bool is_in_background =
         false;               // It, and its children that are writers, ignore SIGINT and SIGQUIT.
-    bool is_orphan = false;  // Its parent has exited before it.
+    bool is_orphan = false;  // Its parent or its runtime has exited before it.
   };
 
   [[nodiscard]] pid_t find_init_id(const ProcessStatus& process) const;
@@ -71,7 +74,7 @@ class ContainerWriters {
 
   EventLoop& loop_;
   // An epoll instance, which reports the exits in their order. The value of an event is the id of a
-  // writer, or the negated id of a first process.
+  // writer or a runtime, or the negated id of a first process.
   std::shared_ptr<FileDescriptor> exit_events_;
   absl::flat_hash_map<pid_t, Writer> writers_;  // Those that have not exited.
   // By the id of a first process whose exit has not been read. An event is null if it is not in

@@ -23,6 +23,9 @@ constexpr Duration kImmediateExitTimeout = 50ms;
 // For the handler of a process that has not changed the output.
 constexpr Duration kHandlerTimeout = 500ms;
 
+// Its parent is then an orphan, or the child of one, which may be about to end of a signal.
+constexpr int kMaxUnawaitedCommandDepth = 3;
+
 // `proc_id` is the id in /proc. Returns for how long its first thread has waited for a CPU.
 Duration read_cpu_wait_time(pid_t proc_id) {
   std::int64_t run_ns = 0;
@@ -140,6 +143,14 @@ void DescendantReaper::record_early_signals() {
         .possible_mask = possible_mask,
         .has_ended = status->is_zombie,
         .cpu_wait_time = read_cpu_wait_time(process.id)};
+    // The first process of bwrap's namespace will exit with the code of this one.
+    if (status->inner_id == kBwrapCommandId && process.depth <= kMaxUnawaitedCommandDepth &&
+        read_process_status(status->parent_id).value_or(ProcessStatus()).name == "bwrap") {
+      unawaited_init_ids_.insert(status->parent_id);
+      EarlySignals& init_signals = early_signals_[status->parent_id];
+      init_signals.certain_mask |= early_signals_[status->process_id].certain_mask;
+      init_signals.possible_mask |= possible_mask;
+    }
     forwarded_masks[process.id] =
         (possible_mask & get_signal_mask(SIGTERM)) != 0 ? possible_mask : 0;
   };
@@ -182,7 +193,8 @@ void DescendantReaper::record_orphan_exit(DescendantRecord orphan, int wait_stat
   const bool is_bwrap = std::string_view(orphan.name.data()) == "bwrap";
   const bool may_be_parent_death =
       is_bwrap && !orphan.is_namespace_init && mask == get_signal_mask(SIGKILL);
-  const bool is_reported = is_bwrap && orphan.is_namespace_init && !orphan.is_killed;
+  const bool is_reported = is_bwrap && orphan.is_namespace_init && !orphan.is_killed &&
+                           !unawaited_init_ids_.contains(orphan.id);
   if (!has_terminated_ && (is_reported || (is_early_signal && !may_be_oom_kill && !may_be_hangup &&
                                            !may_be_parent_death))) {
     return;

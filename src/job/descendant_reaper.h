@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -17,6 +18,7 @@
 namespace ramvol {
 
 inline constexpr int kSignalExitCodeBase = 128;
+inline constexpr pid_t kBwrapCommandId = 2;  // In the PID namespace that bwrap has created.
 
 // `wait_status` comes from waitpid().
 int to_shell_exit_code(int wait_status);
@@ -67,6 +69,8 @@ class DescendantReaper {
   bool has_terminated_ = false;
   std::optional<CommandExit> command_exit_;
   std::map<pid_t, EarlySignals> early_signals_;  // By process id.
+  // First processes of containers whose command outlives the job's, and which nothing waits for.
+  std::set<pid_t> unawaited_init_ids_;
   std::vector<DescendantRecord> failures_;
 };
 

@@ -91,7 +91,7 @@ class JobSupervisor {
       : socket_(std::move(socket)), lease_timer_(std::move(lease_timer)), guard_pid_(guard_pid) {}
 
   Result<void> run_job(const JobCommand& command, const sigset_t& original_mask) {
-    prctl(PR_SET_NAME, "ramvol-job");
+    prctl(PR_SET_NAME, kSupervisorName);
     prctl(PR_SET_CHILD_SUBREAPER, 1);
     prctl(PR_SET_PDEATHSIG, SIGCHLD);
     Result<FileDescriptor> child_signals = open_signal_descriptor({SIGCHLD, SIGCONT});

@@ -20,6 +20,8 @@
 
 namespace ramvol {
 
+inline constexpr const char* kSupervisorName = "ramvol-job";
+
 // No descendant gets SIGTERM from the supervisor this soon after the command's exit, and a failure
 // in that time does not count for a cache or for a volume that stays writable.
 inline constexpr Duration kDescendantGracePeriod = 500ms;

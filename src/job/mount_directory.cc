@@ -314,10 +314,10 @@ bool MountDirectory::has_moved() const {
 }
 
 // fusermount3 is another process, and makes its own checks.
-Duration MountDirectory::read_modification_time() const {
+struct statx MountDirectory::read_status() const {
   struct statx status{};
   statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MTIME, &status);
-  return std::chrono::seconds(status.stx_mtime.tv_sec) + Duration(status.stx_mtime.tv_nsec);
+  return status;
 }
 
 std::string MountDirectory::get_descriptor_link() const { return get_descriptor_path(descriptor_); }

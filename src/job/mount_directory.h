@@ -1,6 +1,8 @@
 // The directory on which `ramvol mount` or `ramvol run` mounts a volume.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -52,8 +54,8 @@ class MountDirectory {
   [[nodiscard]] const std::filesystem::path& get_canonical_path() const { return canonical_path_; }
   // Returns whether the directory now has another path. Sends no request to a file system.
   [[nodiscard]] bool has_moved() const;
-  // Returns the time since the epoch. Sends no request either.
-  [[nodiscard]] Duration read_modification_time() const;
+  // Only the mtime is certain to be valid. Sends no request either.
+  [[nodiscard]] struct statx read_status() const;
   // Returns a link in /proc that leads to the directory beneath any later mount.
   [[nodiscard]] std::string get_descriptor_link() const;
   // Returns the path to mount on and to unmount. For root it names this directory as long as this

@@ -217,8 +217,8 @@ Result<void> MountedVolumes::watch_mounts() {
     if (volume.request.outer_directory.empty()) {
       directories.push_back(volume.request.directory);
     }
-    RAMVOL_RETURN_IF_ERROR(
-        read_covered_time(volume).map([&](Duration time) { volume.covered_time = time; }));
+    RAMVOL_RETURN_IF_ERROR(read_covered_status(volume).map(
+        [&](const PathStatus& status) { volume.covered_status = status; }));
     std::ranges::copy(volume.request.links, std::back_inserter(links));
   }
   mount_table_watcher_.set_inner_mount_observer([this] { get_loop().wake(); });
@@ -235,28 +235,29 @@ Result<void> MountedVolumes::check_visibility() {
 
 // The caller of a job may be in its directory, so only what the job makes final counts there. Only
 // the writer of another mount can change a read-only outer volume.
-Result<Duration> MountedVolumes::read_covered_time(const Volume& volume) {
+Result<PathStatus> MountedVolumes::read_covered_status(const Volume& volume) {
   const MountRequest& request = volume.request;
   if (request.outer_directory.empty()) {
     return !request.is_job || (!volume.cache && request.seals_volume())
-               ? request.directory->read_modification_time()
-               : Duration();
+               ? PathStatus{.file = request.directory->read_status()}
+               : PathStatus();
   }
   const bool is_outer_writable = std::ranges::any_of(volumes_, [&](const Volume& outer) {
     return outer.request.options.directory == request.outer_directory &&
            !outer.request.is_read_only;
   });
   return is_outer_writable && !volume.cache && !request.is_read_only
-             ? NestedMount::read_covered_change_time(get_loop(), request.outer_directory,
-                                                     request.options.directory)
-             : Duration();
+             ? NestedMount::read_covered_status(get_loop(), request.outer_directory,
+                                                request.options.directory)
+             : PathStatus();
 }
 
 Result<void> MountedVolumes::check_covered_directories() {
   for (const Volume& volume : volumes_) {
-    const Result<Duration> time = read_covered_time(volume);
-    RAMVOL_RETURN_IF_ERROR(time);
-    if (*time != volume.covered_time) {
+    const Result<PathStatus> status = read_covered_status(volume);
+    RAMVOL_RETURN_IF_ERROR(status);
+    if (status->shows_modification_since(volume.covered_status) ||
+        status->shows_rename_since(volume.covered_status)) {
       return make_error(ErrorCode::kSystem,
                         "a process has changed directory={} beneath the mount, so its writes did "
                         "not reach the volume; enter the directory only after the mount",

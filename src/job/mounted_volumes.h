@@ -91,9 +91,9 @@ class MountedVolumes {
     std::optional<JobCache> cache;
     std::optional<NamedOutput> output;
     MountEntry mount_entry;
-    Duration covered_time{};  // From read_covered_time(), at watch_mounts().
-    bool is_local = false;    // The attachment is a LocalVolume.
-    bool is_sealed = false;   // By this process.
+    PathStatus covered_status{};  // From read_covered_status(), at watch_mounts().
+    bool is_local = false;        // The attachment is a LocalVolume.
+    bool is_sealed = false;       // By this process.
     bool has_failed_job = false;
     bool has_started_release = false;
     std::optional<Result<void>> release_result;
@@ -115,8 +115,8 @@ class MountedVolumes {
   // Mounts each attached volume whose outer directory is mounted.
   Result<void> mount_attached_volumes();
   void handle_pending_signals();
-  // Returns the time of the last change beneath the mount, or 0 if such a change does not count.
-  Result<Duration> read_covered_time(const Volume& volume);
+  // Inspects the directory beneath the mount. The fields whose change does not count are 0.
+  Result<PathStatus> read_covered_status(const Volume& volume);
 
   // In volume_start.cc.
 

@@ -26,6 +26,11 @@ FileResult<ThreadDescriptor> open_or_create_directory(int parent, const fs::path
   return ThreadDescriptor::adopt(descriptor);
 }
 
+FileResult<ThreadDescriptor> copy_mount(const fs::path& directory) {
+  return ThreadDescriptor::adopt(
+      open_tree(AT_FDCWD, directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+}
+
 // Returns 0 or an errno value.
 int bind_directory(const fs::path& source, const fs::path& target,
                    const std::optional<JobUser>& owner) {
@@ -38,8 +43,7 @@ int bind_directory(const fs::path& source, const fs::path& target,
   if (!directory) {
     return directory.error();
   }
-  const FileResult<ThreadDescriptor> mount = ThreadDescriptor::adopt(
-      open_tree(AT_FDCWD, source.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  const FileResult<ThreadDescriptor> mount = copy_mount(source);
   if (!mount) {
     return mount.error();
   }
@@ -47,6 +51,16 @@ int bind_directory(const fs::path& source, const fs::path& target,
                     MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) == 0
              ? 0
              : errno;
+}
+
+// The copy has no inner mounts. If the command has made the mount unbindable, this undoes that.
+FileResult<ThreadDescriptor> copy_outer_mount(const fs::path& directory) {
+  FileResult<ThreadDescriptor> copy = copy_mount(directory);
+  if (!copy && copy.error() == EINVAL &&
+      mount(nullptr, directory.c_str(), nullptr, MS_PRIVATE, nullptr) == 0) {
+    return copy_mount(directory);
+  }
+  return copy;
 }
 
 }  // namespace
@@ -92,25 +106,28 @@ Result<MountEntry> NestedMount::bind_mount(EventLoop& loop, const MountEntry& mo
                     directory.string());
 }
 
-// A copy of the outer mount has no inner mounts.
-Result<Duration> NestedMount::read_covered_change_time(EventLoop& loop,
-                                                       const fs::path& outer_directory,
-                                                       const fs::path& directory) {
-  struct stat status{};
+Result<PathStatus> NestedMount::read_covered_status(EventLoop& loop,
+                                                    const fs::path& outer_directory,
+                                                    const fs::path& directory) {
+  PathStatus status;
   const FileResult<int> error = HelperThread::run_task(loop, {}, [&] {
-    const FileResult<ThreadDescriptor> mount = ThreadDescriptor::adopt(
-        open_tree(AT_FDCWD, outer_directory.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    const FileResult<ThreadDescriptor> mount = copy_outer_mount(outer_directory);
     if (!mount) {
       return mount.error();
     }
     const fs::path path = directory.lexically_relative(outer_directory);
-    return fstatat(mount->get(), path.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ? 0 : errno;
+    const auto read_status = [&mount](const fs::path& name, struct statx& result) {
+      return statx(mount->get(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH,
+                   STATX_BASIC_STATS, &result) == 0;
+    };
+    return read_status(path, status.file) && read_status(path.parent_path(), status.parent) ? 0
+                                                                                            : errno;
   });
   if (!error || *error != 0) {
     return make_error(ErrorCode::kSystem, "cannot inspect directory={} beneath its mount: {}",
                       directory.string(), std::strerror(error ? *error : error.error()));
   }
-  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+  return status;
 }
 
 }  // namespace ramvol

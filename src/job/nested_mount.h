@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "job/job_user.h"
+#include "job/rename_watcher.h"
 #include "net/event_loop.h"
 #include "os/mount_table.h"
 
@@ -31,11 +32,10 @@ class NestedMount {
                                        const std::filesystem::path& directory,
                                        const std::optional<JobUser>& owner);
 
-  // Returns the ctime of the directory that the mount on `directory` covers, which a change of its
-  // entries and its rename both set. Runs `loop` meanwhile.
-  static Result<Duration> read_covered_change_time(EventLoop& loop,
-                                                   const std::filesystem::path& outer_directory,
-                                                   const std::filesystem::path& directory);
+  // Inspects the directory that the mount on `directory` covers. Runs `loop` meanwhile.
+  static Result<PathStatus> read_covered_status(EventLoop& loop,
+                                                const std::filesystem::path& outer_directory,
+                                                const std::filesystem::path& directory);
 
  private:
   std::filesystem::path temporary_directory_;

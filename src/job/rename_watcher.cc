@@ -73,6 +73,17 @@ FileDescriptor create_spare_instance(int (*create_instance)()) {
 
 }  // namespace
 
+bool PathStatus::shows_rename_since(const PathStatus& old) const {
+  return !is_same_timestamp(file.stx_ctime, old.file.stx_ctime) && !shows_modification_since(old) &&
+         std::tie(file.stx_mode, file.stx_uid, file.stx_gid, file.stx_nlink) ==
+             std::tie(old.file.stx_mode, old.file.stx_uid, old.file.stx_gid, old.file.stx_nlink) &&
+         !is_same_timestamp(parent.stx_mtime, old.parent.stx_mtime);
+}
+
+bool PathStatus::shows_modification_since(const PathStatus& old) const {
+  return !is_same_timestamp(file.stx_mtime, old.file.stx_mtime);
+}
+
 // Each close waits until the kernel has freed all removed marks. This order needs only one wait.
 RenameWatcher::~RenameWatcher() {
   fanotify_mark(fanotify_.get(), FAN_MARK_FLUSH, 0, AT_FDCWD, nullptr);
@@ -100,8 +111,7 @@ void RenameWatcher::watch_paths(const std::vector<std::filesystem::path>& paths)
         sampled_paths_.emplace_back(SampledPath{{path, status.stx_ino, is_link}});
     sampled.file.reset(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     sampled.parent.reset(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
-    sampled.status = read_cached_times(sampled.file);
-    sampled.parent_status = read_cached_times(sampled.parent);
+    sampled.status = {read_cached_times(sampled.file), read_cached_times(sampled.parent)};
   }
 }
 
@@ -155,19 +165,11 @@ int RenameWatcher::add_watch(const std::filesystem::path& path, std::uint32_t ma
   return watch_id;
 }
 
-// A rename changes the ctime of its inode, none of its other attributes, and the parent's mtime.
 void RenameWatcher::sample_times() {
   for (SampledPath& sampled : sampled_paths_) {
-    const struct statx old = std::exchange(sampled.status, read_cached_times(sampled.file));
-    const struct statx old_parent =
-        std::exchange(sampled.parent_status, read_cached_times(sampled.parent));
-    const struct statx& status = sampled.status;
-    sampled.was_renamed |=
-        !is_same_timestamp(status.stx_ctime, old.stx_ctime) &&
-        is_same_timestamp(status.stx_mtime, old.stx_mtime) &&
-        std::tie(status.stx_mode, status.stx_uid, status.stx_gid, status.stx_nlink) ==
-            std::tie(old.stx_mode, old.stx_uid, old.stx_gid, old.stx_nlink) &&
-        !is_same_timestamp(sampled.parent_status.stx_mtime, old_parent.stx_mtime);
+    const PathStatus old = std::exchange(
+        sampled.status, {read_cached_times(sampled.file), read_cached_times(sampled.parent)});
+    sampled.was_renamed |= sampled.status.shows_rename_since(old);
   }
 }
 

@@ -17,6 +17,16 @@
 
 namespace ramvol {
 
+// The attributes of a file and of its parent directory at one time.
+struct PathStatus {
+  // A rename changes the ctime of its inode, none of its other attributes, and the parent's mtime.
+  [[nodiscard]] bool shows_rename_since(const PathStatus& old) const;
+  [[nodiscard]] bool shows_modification_since(const PathStatus& old) const;
+
+  struct statx file{};
+  struct statx parent{};
+};
+
 class RenameWatcher {
  public:
   RenameWatcher() = default;
@@ -69,8 +79,7 @@ class RenameWatcher {
   struct SampledPath : WatchedPath {
     FileDescriptor file;
     FileDescriptor parent;
-    struct statx status{};
-    struct statx parent_status{};
+    PathStatus status{};
   };
 
   // Returns the id of the watch, or -1.

@@ -100,6 +100,40 @@ def test_first_process_may_handle_the_failure_of_a_caller_of_system(cluster):
         job.assert_complete(b"first\n")
 
 
+@pytest.mark.parametrize("runtime, prefix", [
+    pytest.param(
+        """unshare --pid --fork sh -c 'sleep 0; exec bwrap --dev-bind / / "$@"' sh""", "",
+        id="bwrap-as-first-process"),
+    pytest.param(PYTHON_RUNTIME, "trap '' INT QUIT;", id="ignored-signals", marks=[
+        requires_exit_info,
+        mark_known_issue("a child that ignores SIGINT and SIGQUIT looks like an orphan",
+                         failure="where nothing waited for it")]),
+])
+def test_first_process_may_handle_the_failure_of_its_child(cluster, runtime, prefix):
+    container = format_container(f"{prefix} echo first > $0/a; sleep 1; exit 3", runtime)
+    Job(cluster, "seal", f"{container}; sleep 1").assert_complete(b"first\n")
+
+
+UNTIL_ADOPTED = "until test -e adopted; do sleep 0.02; done"
+
+
+@pytest.mark.parametrize("script, ending", [
+    pytest.param(f"echo first > $0/a; sleep 1; touch ready; {UNTIL_ADOPTED}", "cat fifo; sleep 1",
+                 id="change-before-the-signal", marks=requires_exit_info),
+    pytest.param(f"touch ready; {UNTIL_ADOPTED}; echo first > $0/a; sleep 1", "cat fifo; sleep 1",
+                 id="change-after-the-signal", marks=requires_exit_info),
+    pytest.param("touch ready; while test -e /proc/$1; do sleep 0.1; done; sleep 1", "cat fifo &",
+                 id="failure-after-the-command"),
+])
+def test_failure_in_bwrap_counts_after_a_signal_has_ended_its_outer_process(
+    cluster, script, ending
+):
+    container = format_container(f"{script}; exec 3> fifo; exit 3",
+                                 "bwrap --unshare-pid --dev-bind / /")
+    command = f"mkfifo fifo; {container} $$ & {UNTIL_READY}; kill $!; wait; touch adopted; {ending}"
+    Job(cluster, "seal", command).assert_incomplete("exit_code=3")
+
+
 def test_command_may_handle_the_failure_of_its_container(cluster):
     container = format_container("echo first > $0/a; sleep 1; exit 3", BWRAP)
     for job in start_jobs(cluster, f"{container}; sleep 1", kinds=STRICT_KINDS):

@@ -159,6 +159,21 @@ def test_job_fails_after_a_change_beneath_its_nested_mount(cluster, tmp_path, op
     assert cluster.run_json("volume", "list", "artifact") == []
 
 
+@needs_root
+@pytest.mark.parametrize("script", [
+    "unshare --mount sh -ec 'mount --bind . ../root; chown -R 2001 ../root'; mkdir a/other",
+    "unshare --mount sh -ec 'mount --bind . ../root; chown -R 0 ../root'",
+    "mount --make-unbindable .",
+], ids=["new-owner", "same-owner", "unbindable"])
+def test_nested_output_is_published_if_no_entry_beneath_it_has_changed(cluster, tmp_path, script):
+    work = tmp_path / "work"
+    (tmp_path / "root").mkdir()
+    run_script(cluster, work, f"{script}; echo text > a/out/file",
+               "--volume", f"work:{work}", "--output", f"artifact:{work}/a/out")
+    result = run_script(cluster, work, "cat file", "--volume", f"artifact:{work}:ro")
+    assert result.stdout == b"text\n"
+
+
 def can_resolve_from_cache(path):
     """RESOLVE_CACHED always fails on the overlay of a guest's root, and at times beside a mount."""
     sys_openat2, resolve_cached = 437, 0x20
