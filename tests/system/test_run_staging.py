@@ -167,6 +167,7 @@ for index in range(20_000):
 """
 
 
+@requires_native_speed  # The pause must be shorter than the lease of the attachment.
 def test_early_upload_is_replaced_after_changes_without_an_event(cluster, directory):
     job = WaitingJob(cluster, directory)
     script = "head -c 8M /dev/zero > file; head -c 130M /dev/zero > removed"
