@@ -353,6 +353,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`volume verify` skipped the layers of a clone](bugs/verify-skipped-layers.md)
 - [An old root served names after a pause that its clock had not counted](bugs/uncounted-pause-of-the-old-root.md)
 - [The retry of an operator's command undid a later one](bugs/retried-command-undid-a-later-one.md)
+- [A deletion fails while two sessions with the root leader are broken (open)](bugs/dropped-root-sessions.md)
 - [The ttl deleted a lost clone whose layer was on silent nodes](bugs/ttl-deleted-a-clone-with-a-silent-layer.md)
 - [A pause of the client failed `cluster init`](bugs/pause-failed-cluster-init.md)
 - [`volume verify` blamed the replicas of a replaced volume](bugs/verify-blamed-deleted-replicas.md)

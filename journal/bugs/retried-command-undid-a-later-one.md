@@ -7,10 +7,10 @@ A retry of `cache delete` deleted a later publication, if that came from a clone
 
 **Cause.** The root applied these retries again.
 
-**Fix.** The attempt fence remembers that an attempt of a call has started. It assumes so for a retry of a call that began before this leadership. Such a retry gets `unknown_outcome` if it would change anything.
+**Fix.** The attempt fence remembers that an attempt of a call has started. It assumes so for a retry of a call that began before this leadership. At first, such a retry got `unknown_outcome` if it would change anything. The last section narrows that.
 A client whose earlier attempts were all refused starts a new series of attempt numbers, so a mere redirect does not look like a retry. No record or message changes.
 
-**Cost.** If the leader fails after it has received such a command, and before it has committed it, the command now gives `unknown_outcome`. Its retry used to succeed. Storing the call's id in each record would avoid that, but changes three formats.
+**Cost of the first fix.** If the leader failed after it had received such a command, and before it had committed it, the command gave `unknown_outcome`. Storing the call's id in each record would avoid that, but changes three formats.
 
 **Tests.** `DelayedRequest.ARetryDoesNotRepeatACancelledDrain`, and the five tests after it.
 
@@ -24,3 +24,20 @@ An upgrade that ends within the few milliseconds of such a retry still causes th
 
 At first, such a client chose a new id for its call. The later attempts then no longer superseded the refused one. In seeds 6001585 and 6001997, a copy of that attempt drained a node after the cancellation of its drain.
 The call now keeps its id, and its numbers only increase (`control/attempt_number.h`). The test is `DelayedRequest.ACopyOfARefusedAttemptDoesNotRepeatACancelledDrain`.
+
+## The fix failed the other commands in every restart
+
+An independent tester restarted the root leader's daemon 20 times beside four loops of `tenant update`, and 5 of 3,183 commands gave `unknown_outcome`. A plain `cluster upgrade` did the same, and a failover also failed `node drain`.
+The check took "not in effect" for "overridden", although the first attempt had merely been lost with its leadership.
+
+A retry is now refused only if the leader knows of a later change. No field is new:
+
+- A deleted tenant keeps the key of its creation.
+- An update compares the tenant's revision with the sequence from before its first attempt. The client sends that in the attempt's deadline, whose sequence no leader read before.
+- The leader remembers which drains and which upgrade it has changed itself.
+- The checks of `cache delete` and of an upgrade's start already needed a later change, and stay.
+
+**Still open.** The records of a node and of a running upgrade have neither a sequence nor the time of the change. So a new leader cannot tell a lost attempt from one that its predecessor applied and another operator reversed, and it serves the retry.
+That wrong answer needs two overlapping operators, a lost answer and a restart, in this order. Refusing instead fails commands in every upgrade. A full fix needs a new field in both records. A client of 0.4.0 has the same gap for a tenant's update.
+
+**Tests.** `LostAttempt.*` loses the first attempt of seven commands in a warm restart and in a failover. Ten of its 14 cases failed before. `test_retry_of_a_cancelled_drain_after_a_restart` is the expected failure.

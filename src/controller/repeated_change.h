@@ -7,7 +7,8 @@
 namespace ramvol {
 
 // Call it for a request of which an earlier attempt may have started. Fails with kUnknownOutcome if
-// it would change a record, since that attempt has then had no effect, or has been overridden.
+// it would change a record that is known to have changed since the call began. Of drains and of
+// running upgrades, only the changes in this leadership are known.
 Result<void> check_repeated_change(ClusterState& state, const control::Request& request,
                                    GroupTime now);
 

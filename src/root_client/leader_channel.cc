@@ -178,6 +178,7 @@ void LeaderChannel::send_attempt(std::uint64_t operation_id, Operation& operatio
     attempt.set_number(operation.fence_number);
     // The clock was read before leader_answer_time_, so this deadline is not later than the call's.
     *attempt.mutable_deadline() = *leader_clock_;
+    attempt.mutable_deadline()->set_next_sequence(operation.first_sequence);
     attempt.mutable_deadline()->set_time_ns(
         leader_clock_->time_ns() +
         (operation.send_time - leader_answer_time_ + get_time_left(operation)).count());

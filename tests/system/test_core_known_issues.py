@@ -91,3 +91,16 @@ def test_jobs_beside_a_failover_of_an_overloaded_root(is_full_size):
     if not is_full_size:
         pytest.skip("needs --full-size")
     run_disabled_test("sim_test", "RootOverload.DISABLED_*")
+
+
+@mark_known_issue("after a change of the root leader, a retry can undo a concurrent command",
+                  failure="the node drains again")
+def test_retry_of_a_cancelled_drain_after_a_restart():
+    run_disabled_test("sim_test",
+                      "*.DISABLED_ARetryDoesNotRepeatACancelledDrainInALaterLeadership/0")
+
+
+@mark_known_issue("a node needs seconds to replace a broken session with the root leader",
+                  failure="unknown_outcome")
+def test_deletion_while_two_root_sessions_are_broken():
+    run_disabled_test("sim_test", "*.DISABLED_ToTwoNodesOfAVolumeFailsNoDeletion/*")

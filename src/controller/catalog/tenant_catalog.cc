@@ -83,6 +83,7 @@ Result<void> delete_tenant(ClusterState& state, TenantId tenant_id) {
   control::TenantRecord record;
   record.set_tenant_id(get_value(tenant_id));
   record.set_is_deleted(true);
+  record.set_request_key(tenant->record.request_key());        // For check_repeated_change().
   record.set_eviction_count(tenant->record.eviction_count());  // The total must not decrease.
   store_revision(state, std::move(record));
   return {};

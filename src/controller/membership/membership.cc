@@ -405,6 +405,7 @@ Result<void> Membership::drain_node(const std::string& name, bool is_draining) {
   }
   if (node->record.is_draining() != is_draining) {
     spdlog::info("node={} is {}", name, is_draining ? "draining" : "no longer draining");
+    node->has_inherited_drain_state = false;
   }
   state_.update_node(*node, [&] { node->record.set_is_draining(is_draining); });
   return {};

@@ -110,6 +110,8 @@ bool ClusterState::load_next_records() {
     }
   });
   if (has_all_records) {
+    initial_sequence_ = get_next_sequence();
+    initial_upgrade_id_ = get_upgrade().request().upgrade_id();
     // The record of a layer may have followed that of its clone.
     const auto pinned_ids = std::views::keys(named_clone_counts_);
     update_named_clone_flags(std::vector(pinned_ids.begin(), pinned_ids.end()));
@@ -131,6 +133,7 @@ void ClusterState::load_node(RecordLocation location, const control::NodeRecord&
   Node& node = nodes_[incarnation];
   node.record = record;
   node.location = location;
+  node.has_inherited_drain_state = true;
   node.incarnation = incarnation;
   node.address = decode_record<Address>(record.address());
   if (record.is_replaced() || record.is_removed()) {

@@ -64,6 +64,8 @@ class ClusterState {
   // Returns a number that this cluster has never used, and that exceeds all earlier ones.
   std::uint64_t allocate_sequence();
   [[nodiscard]] std::uint64_t get_next_sequence() const { return record_.next_sequence(); }
+  // Returns the next sequence at the start of this leadership.
+  [[nodiscard]] std::uint64_t get_initial_sequence() const { return initial_sequence_; }
 
   // Returns the highest id of a volume that was deleted, and whose record may be erased. A recovery
   // loses the records of all earlier epochs.
@@ -73,6 +75,10 @@ class ClusterState {
 
   [[nodiscard]] const control::UpgradeRecord& get_upgrade() const { return record_.upgrade(); }
   void set_upgrade(control::UpgradeRecord upgrade);
+  // Returns whether no upgrade has started in this leadership.
+  [[nodiscard]] bool has_inherited_upgrade() const {
+    return get_upgrade().request().upgrade_id() == initial_upgrade_id_;
+  }
 
   [[nodiscard]] const control::RecoveryRecord& get_recovery() const { return record_.recovery(); }
   // Marks every volume as dirty once the recovery is complete.
@@ -251,6 +257,8 @@ class ClusterState {
   control::RootRecord cluster_record_;
   control::ClusterRecord& record_ = *cluster_record_.mutable_cluster();
   RecordLocation record_location_;
+  std::uint64_t initial_sequence_ = 0;
+  std::uint64_t initial_upgrade_id_ = 0;
   control::GrantorSet grantor_set_;
   RecordLocation grantor_set_location_;
   bool may_hide_majority_ = true;

@@ -27,6 +27,8 @@ struct Node {
   Incarnation incarnation;
   Address address;
   Liveness liveness = Liveness::kReconnecting;
+  // This leadership has loaded the record, and has neither started nor cancelled a drain.
+  bool has_inherited_drain_state = false;
 
   // Sums over the volume records, kept by ClusterState.
   absl::btree_set<VolumeId> volume_ids;

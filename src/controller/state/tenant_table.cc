@@ -74,6 +74,13 @@ const Tenant* TenantTable::find_tenant(TenantId tenant_id) const {
   return tenant == nullptr || tenant->record.is_deleted() ? nullptr : tenant;
 }
 
+bool TenantTable::has_deleted_tenant(std::uint64_t request_key) const {
+  return request_key != 0 && std::ranges::any_of(tenants_, [&](const auto& entry) {
+           const control::TenantRecord& record = entry.second.record;
+           return record.is_deleted() && record.request_key() == request_key;
+         });
+}
+
 const Tenant* TenantTable::find_tenant_by_name(const std::string& name) const {
   const auto entry = tenants_by_name_.find(name);
   return entry == tenants_by_name_.end() ? nullptr : entry->second;

@@ -61,6 +61,8 @@ class TenantTable {
   [[nodiscard]] const Tenant* find_record_holder(TenantId tenant_id) const;
   // Returns null if the tenant does not exist or is deleted.
   [[nodiscard]] const Tenant* find_tenant(TenantId tenant_id) const;
+  // Returns whether the request with `request_key` has created a tenant that is now deleted.
+  [[nodiscard]] bool has_deleted_tenant(std::uint64_t request_key) const;
 
   // Has the tenants that are not deleted, and the deleted ones that have volumes.
   [[nodiscard]] const std::map<std::string, const Tenant*>& get_tenants_by_name() const {

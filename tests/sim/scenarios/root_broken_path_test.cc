@@ -78,6 +78,21 @@ TEST(RootOneWayPath, IsBypassedAlthoughCommandsArrive) {
   EXPECT_EQ(scenario.get_node_summary(scenario.cluster.get_node(2)).state(), control::NODE_UP);
 }
 
+// A known issue: the leader suspects both nodes before they have replaced their sessions.
+TEST_P(RootBrokenPath, DISABLED_ToTwoNodesOfAVolumeFailsNoDeletion) {
+  const SimulatedNode* leader = &cluster.get_leader(get_root_id());
+  const VolumeId volume_id =
+      create_volume("volume", 1 * kMiB, leader->get_name()).value().volume_id;
+  cluster.advance_time(1s);
+  for (const SimulatedNode* node : get_voters(volume_id)) {
+    if (node != leader) {
+      cut_root_leader_from(*node);
+    }
+  }
+
+  EXPECT_OK(call_root(&RootClient::delete_volume, "volume"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, RootBrokenPath,
                          testing::Values(std::pair(true, false), std::pair(false, true),
                                          std::pair(true, true)));
