@@ -141,16 +141,31 @@ TEST_F(CopyLog, SuppliesBothVotersIfTheLongerLogHasACorruptEntry) {
   finish_copy();
 }
 
+void corrupt_texts(SimulatedNode& node) {
+  const std::string_view segment = to_string_view(node.get_segment());
+  for (std::size_t offset = 0;
+       (offset = segment.find("text-", offset)) != std::string_view::npos;) {
+    node.get_segment()[offset] ^= std::byte{1};
+  }
+}
+
 // Node B cannot store those entries, and node C cannot copy their page before it is repaired.
 TEST_F(CopyLog, SuppliesCommittedEntriesThatAreCorruptOnTheLeader) {
   write_texts_without_node_b();
   suspend_copy();
+  corrupt_texts(node_a);
+  node_b.start_daemon();
+
+  EXPECT_EQ(read_text(7), "text-19");
+  clear_frame_filter();
+  finish_copy();
+}
+
+TEST_F(CopyLog, SuppliesCommittedEntriesThatAreCorruptOnTheLeaderAfterItsOwnOutage) {
+  write_texts_without_node_b();
+  suspend_copy();
   node_c.stop_daemon();
-  const std::string_view segment = to_string_view(node_a.get_segment());
-  for (std::size_t offset = 0;
-       (offset = segment.find("text-", offset)) != std::string_view::npos;) {
-    node_a.get_segment()[offset] ^= std::byte{1};
-  }
+  corrupt_texts(node_a);
   node_b.start_daemon();
   cluster.advance_time(5s);  // While node C is silent, an election would only stop all reads.
   EXPECT_OK(writer.start_read(kMiB, 1).wait_for_result(100ms));
