@@ -13,4 +13,4 @@ At first it did so even while the voter with the copy log was down. An independe
 
 **Cost.** That group has at least one election.
 
-**Test.** `CopyLog.SuppliesCommittedEntriesThatAreCorruptOnTheLeader`.
+**Tests.** `CopyLog.SuppliesCommittedEntriesThatAreCorruptOnTheLeader*`.

@@ -242,6 +242,8 @@ A reader who wrote none of them read each change of an existing test or checker 
 |---|---|
 | Seed 7984, and seed 245 of `CappedLink` | **Restored.** They had been deleted with their expected failures. Both must now pass |
 | `RenewalsThroughProxy` | **Restored.** Its second volume had been moved to other nodes for a new test, which now has its own fixture |
+| `CopyLog.SuppliesCommittedEntriesThatAreCorruptOnTheLeader` | **Restored.** An outage of the copying node had been added to it, which is now a second test |
+| `ARetryDoesNotRepeatACancelledDrainInALaterLeadership` | **Weaker.** It is an expected failure, because [the fix that passed it](retried-command-undid-a-later-one.md) failed commands in a warm restart |
 | Seed 1202109 | **Weaker.** It is an expected failure again, because [its bug was never fixed](../design/simulator.md#new-seeds-for-050) |
 | The fleet report | **Weaker.** It accepts the [documented handovers](../../docs/design/slow-nodes.md) of a slow node, but any number of them for the rest of the run. An election without a transfer still fails it |
 | `test_saturated_link_causes_no_error_or_election` | A handover of every volume now also proves the saturation. Errors and elections still fail it |
@@ -252,8 +254,9 @@ A reader who wrote none of them read each change of an existing test or checker 
 | `CappedLink.count_elections`, `StoredCluster` | As strict. They no longer underflow or use unaligned memory |
 | `DelayedRequest`, `RootOverload`, `FailingPeers`, `OneWayCuts`, `MinimalBudget`, and the tests of read leases, killed writers, `syncfs`, queued NBD reads, early orphans and staged outputs | Stricter. They have tighter bounds, more cases, or no expected failure |
 
-The 60 new or changed cases of the mounts, jobs and commands ran 20 times, 12 at once on four CPUs, without an unexpected failure. Reading showed two races in `test_run_containers.py`, which are removed:
+The new and changed tests of mounts, jobs and commands ran 20 times, with 10 or 12 at once on four CPUs. `test_run_containers.py` had three races, which are removed. The last two were found by reading.
 
+- The expected failure of the case `setpriv` left its second job running. The teardown killed that job, and failed on the mount that it left in 3 of 40 runs.
 - One test could kill its writer before the write that it expected.
 - Another read the command line of every process on the machine. That can block on another test's mount, and psutil can fail on a process that exits.
 

@@ -241,7 +241,10 @@ def test_idle_script_in_a_container_does_not_fail_a_job_with_an_unseen_writer(cl
 ], ids=["bwrap", "first-process", "setpriv"])
 def test_writer_that_the_exit_of_the_command_kills_prevents_the_seal(cluster, wrapper):
     script = f"{format_container(OPEN_WRITER[1:-1], wrapper)} & {UNTIL_NOTICED}"
-    for job in start_jobs(cluster, script, kinds=STRICT_KINDS):
+    jobs = start_jobs(cluster, script, kinds=STRICT_KINDS)
+    for job in jobs:
+        job.process.wait(60)  # After an expected failure, a running job would leave its mount.
+    for job in jobs:
         job.assert_incomplete("exit_code=137")
 
 
