@@ -32,7 +32,7 @@ The machines were other ones, and the median machine lost 0.27 cores to its host
 
 | Failure | Evidence | Cause |
 |---|---|---|
-| 20 attachments ended during the pause | In the six whose errors we read, one replica was on a paused machine, and one on machine 35. That machine lacked CPU time throughout, and its followers were copying | In the two groups whose logs we read, the third replica was elected after 2.7 s, and the follower on machine 35 finished a copy pass only 19 and 29 s later |
+| 20 attachments ended during the pause | In the six whose errors we read, one replica was on a paused machine, and one on machine 35. That machine lacked CPU time throughout, and its followers were copying | In the two groups whose logs we read, the third replica was elected after 2.7 s, and the follower on machine 35 finished a copy pass only 19 and 29 s later. [Two causes](../bugs/lagging-follower-ends-attachments.md) were then found in the simulator, and fixed in part |
 | One whole job got `no_quorum` | It ran on the capped machine, 55 s into the cap. That link received 1.8 MB/s, and dropped 87,000 packets | Not traced |
 | 24 of 290 takeovers were late, by up to 2.5 s | The checker found eight behind a reader. Of the other 16 it lists five, which all fell into the first cap | Not traced one by one |
 | Four nodes were suspect in the first upgrade, and two in the second | | Not traced |

@@ -207,8 +207,15 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
   status.set_draining_node_count(node_counts[control::NODE_DRAINING]);
   status.set_failure_domain_count(static_cast<std::uint32_t>(domains.size()));
 
-  status.set_healthy_volume_count(reconciler_.get_volume_ids(control::VOLUME_HEALTHY).size());
-  status.set_degraded_volume_count(reconciler_.get_volume_ids(control::VOLUME_DEGRADED).size());
+  // A busy cluster always has such volumes, and would never be healthy if they were degraded.
+  const auto is_new = [&](VolumeId volume_id) {
+    return awaits_first_leader_report(*state_.find_volume(volume_id), context_.runtime.get_time());
+  };
+  const auto& degraded_ids = reconciler_.get_volume_ids(control::VOLUME_DEGRADED);
+  const std::size_t new_count = std::ranges::count_if(degraded_ids, is_new);
+  status.set_healthy_volume_count(reconciler_.get_volume_ids(control::VOLUME_HEALTHY).size() +
+                                  new_count);
+  status.set_degraded_volume_count(degraded_ids.size() - new_count);
   status.set_unavailable_volume_count(
       reconciler_.get_volume_ids(control::VOLUME_UNAVAILABLE).size());
   status.set_lost_volume_count(reconciler_.get_volume_ids(control::VOLUME_LOST).size());
@@ -218,7 +225,9 @@ control::ClusterStatus Summarizer::summarize_cluster(const control::ClusterView&
       if (status.unhealthy_volumes_size() == kMaxUnhealthyVolumeCount) {
         break;
       }
-      *status.add_unhealthy_volumes() = summarize_volume(*state_.find_volume(volume_id));
+      if (state != control::VOLUME_DEGRADED || !is_new(volume_id)) {
+        *status.add_unhealthy_volumes() = summarize_volume(*state_.find_volume(volume_id));
+      }
     }
   }
   status.set_loss_count(state_.get_loss_count());

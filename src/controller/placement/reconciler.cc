@@ -215,6 +215,11 @@ void Reconciler::update_state(Volume& volume) {
       volume.parameters.layer_count == 0 ? state : assess_with_layers(state_, volume, now).state;
   const std::optional<control::VolumeState> previous_counted_state = volume.counted_state;
   set_counted_state(volume, assess_for_report(state_, volume, now).state);
+  if (state == control::VOLUME_HEALTHY) {
+    volume.first_assessment_time.reset();
+  } else if (!volume.own_state) {
+    volume.first_assessment_time = now;
+  }
   const bool has_state_changed = std::exchange(volume.own_state, state) != state;
   if (has_state_changed && state == control::VOLUME_LOST) {
     volume.lost_time.reset();

@@ -133,6 +133,8 @@ struct Volume {
   std::optional<Duration>
       lost_time;  // On the TtlClock: since when this controller knows of the loss.
   TimerId retention_timer;
+  // When this controller first assessed it. Empty once it has been healthy.
+  std::optional<Time> first_assessment_time;
   Time last_command_time{};
 
   [[nodiscard]] const std::string& get_name() const { return label.name(); }

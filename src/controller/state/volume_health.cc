@@ -95,6 +95,17 @@ control::VolumeState assess_volume(const Volume& volume, Time now) {
                                                              : control::VOLUME_DEGRADED;
 }
 
+bool awaits_first_leader_report(const Volume& volume, Time now) {
+  return volume.first_assessment_time &&
+         now - *volume.first_assessment_time < ControlTuning::kElectionGracePeriod &&
+         std::ranges::all_of(
+             volume.replicas,
+             [](const PlacedReplica& replica) {
+               return replica.command_sequence != 0 && replica.is_reachable() &&
+                      replica.observation->is_complete;
+             });
+}
+
 std::string_view get_replica_condition(const Volume& volume, const PlacedReplica& replica) {
   if (replica.is_destroyed()) {
     return replica.is_absent() ? "gone" : "corrupt";

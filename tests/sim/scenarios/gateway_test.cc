@@ -2,6 +2,7 @@
 #include <set>
 
 #include "sim/cluster/handovers.h"
+#include "sim/runtime/frame_description.h"
 #include "sim/scenarios/root_new_nodes.h"
 #include "sim/scenarios/tenant_scenario.h"
 
@@ -514,11 +515,45 @@ TEST_F(BusyLeader, GetsAboutOneReportForEachNewReplica) {
 }
 
 TEST_F(BusyLeader, LearnsOfAVolumesLeaderWithinAHeartbeat) {
-  ASSERT_OK(create_as(job, {"volume", {kMiB}}));
+  const VolumeId volume_id = create_as(job, {"volume", {kMiB}}).value().volume_id;
+  bool has_reported_leader = false;
+  filter_control_messages([&](const Host&, const Host&, const control::Envelope& envelope) {
+    for (const control::ReplicaReport& replica : envelope.report().replicas()) {
+      has_reported_leader |= VolumeId{replica.volume_id()} == volume_id && replica.is_serving();
+    }
+    return FrameAction::kDeliver;
+  });
 
   cluster.advance_time(1300ms);
 
+  network.set_frame_filter({});
+  EXPECT_TRUE(has_reported_leader);
   EXPECT_EQ(get_status().healthy_volume_count(), 1);
+}
+
+TEST_F(BusyLeader, CountsNoNewVolumeAsDegraded) {
+  for (std::uint32_t volume_count = 1; volume_count <= 20; ++volume_count) {
+    ASSERT_OK(create_as(job, {fmt::format("volume-{}", volume_count), {kMiB}}));
+
+    const control::ClusterStatus status = get_status();
+    EXPECT_EQ(status.healthy_volume_count(), volume_count);
+    EXPECT_EQ(status.degraded_volume_count(), 0);
+    EXPECT_EQ(status.unhealthy_volumes_size(), 0);
+  }
+}
+
+TEST_F(BusyLeader, ReportsANewVolumeThatElectsNoLeader) {
+  const VolumeId root_id = get_root_id();
+  network.set_frame_filter([&](const Host&, const Host&, const Frame& frame) {
+    const auto message = parse_raft_message(frame);
+    return message && message->volume_id != root_id ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  ASSERT_OK(create_as(job, {"volume", {kMiB}}));
+
+  cluster.advance_time(ControlTuning::kElectionGracePeriod + 100ms);
+
+  EXPECT_EQ(get_status().unavailable_volume_count(), 1);
+  network.set_frame_filter({});
 }
 
 TEST_F(BusyLeader, GivesANewVolumeTheNameOfARetiredOne) {
