@@ -283,6 +283,7 @@ One entry for each: how it was found, its cause, its fix and its test.
 - [`used_bytes` of a clone omitted its inherited metadata](bugs/clone-usage-omits-metadata.md)
 - [`used_bytes` of a clone counted deleted inherited files](bugs/clone-counted-deleted-inherited-files.md)
 - [A cluster that creates volumes was never healthy](bugs/busy-cluster-never-healthy.md)
+- [A flush through nbdkit succeeded after a refused write](bugs/nbdkit-flush-after-revocation.md)
 - [A reader's user can search a directory that forbids it (open for cached subdirectories)](bugs/closed-directory-searched-on-reader.md)
 - [The command of `run --cache` can read the cluster secret (open)](bugs/command-reads-secret.md)
 - [Concurrent verifications reported silent voters](bugs/concurrent-verify.md)

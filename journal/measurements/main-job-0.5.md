@@ -189,3 +189,47 @@ Without a fault the cores computed for 59% of the time up to the 90% mark, serve
 
 **Questions:** do 30,000 attached jobs still survive an upgrade and the faults, now that delegates have proxies and links are reset? Does the final code keep its time, and how soon is the fleet normal after an overload?
 One machine holds neither those mounts nor 800 nodes.
+
+The last run was of `d2ec0c58`, once, on 100 machines. **`pipeline` took 32.3 s, which is 4.7 times the limit of 6.9 s, and misses the target of 20 s.** An earlier run of `c839382b` on other machines took 30.6 s, beside 7.0 s for plain TCP.
+
+| Phase | Half of the machines, s | 90% | Last | One job, p50, s | p99 |
+|---|---|---|---|---|---|
+| `tmpfs`: the command alone | 1.2 | 1.5 | 2.2 | | |
+| `tcp`: the limit | 3.9 | 6.9 | 8.9 | | |
+| Create, restore and mount | 29.0 | 31.7 | 33.2 | 2.9 | 4.1 |
+| Run the command | 29.1 | 32.0 | 33.9 | 0.08 | 3.1 |
+| Save and publish | 29.6 | 32.3 | 34.0 | 0.47 | 0.86 |
+
+| The cores, until the 90% mark | Share | CPU time of a job, ms |
+|---|---|---|
+| Computing: the command, `ramvol run` and its mounts | 19% | 72, of which the command has 16 |
+| Computing: the daemons | 14% | 56, of which the root leader has 0.71 |
+| Sending: the tunnel's process. A job sent 4.8 MB in 520 packets, and opened 3.9 connections | 9% | 34 |
+| The rest: the kernel's threads and interrupts | 11% | 46 |
+| Withheld by the hosts | 4% | |
+| Waiting, mostly for the root: 2.9 of a job's 3.6 s pass before its command. Nothing uses a disk | 44% | |
+
+The first and fourth shares are derived from their CPU times. The tail is 1.8 s. The last two machines needed half as much CPU time again for the same jobs, and the third had the root leader.
+The root leader's thread still stands in the way. Its [rounds of grants](../../docs/design/root-recovery.md) show no cost at this load, within the differences between machines. No job failed or started cold, and all 30,000 artifacts were right.
+
+### Twice the waiting jobs
+
+Next, each machine ran 600 jobs, 76 at a time. That is a closed loop, so it doubles the waiting jobs, and **not their rate**. Beside them, 300 attached jobs appended a line each second, and one probe job started each second.
+
+| Figure | Result |
+|---|---|
+| Half, 90% and all of the machines had finished | 68.7, 70.0 and 102.7 s. The last machine needed 2.5 times the median's CPU time for its jobs |
+| Throughput, by the 90% mark | 92% of the step before it |
+| Failed jobs; failed attached jobs; wrong artifacts of 60,000 | 0; 0; 0. Six jobs warned that their cache had delayed them |
+| The probe job | 0.1 s before, 5 to 9 s during the load, and up to 14.6 s around the one handover of the root. It took 0.2 s again at the 90% mark |
+
+### Attached jobs under faults, again
+
+The faults were as before, but all eight daemons of one machine were paused.
+
+| Source | All jobs at work: half / 90% / last machine, s | Failed jobs on 99 machines | The upgrade: seconds; suspect nodes; elections by timeout | Artifacts read; wrong |
+|---|---|---|---|---|
+| `4a1d4e0f` | 59 / 86 / 136 | 0 | 46; **1**; **5** | 29,400; 0 |
+| `d2ec0c58` | 53 / 71 / 115 | 0 | 44; 0; 0 | 29,400; 0 |
+
+In the first run, that node's host withheld 70 to 90% of its machine's CPU time just then. In both, the 300 volumes that the lost machine would have checked were not read.

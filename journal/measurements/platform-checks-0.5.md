@@ -31,3 +31,15 @@ These checks ran at `4a1d4e0f`, on 32 CPUs with a load of 85 to 140, so no durat
 | `RecoveryFromStandbyVoters` | **Weaker, with the product:** it no longer drops the Raft messages to the survivors. [The bug's entry](../bugs/deleted-volume-after-root-recovery.md) says so |
 | Two assertions on half a lease in `test_file_read_leases.py` | They took their start time after the pause, and accepted a leader that waited for a part of the lease. They now start before a renewal, and require the whole lease |
 | The others | As strict, or stricter |
+
+## The last checks
+
+These ran on the same machine, at a load of 75 to 110.
+
+| Check | Source | Result |
+|---|---|---|
+| An independent tester's histories: mounts with leases and mappings, names, freshness, crashes and a model of block volumes | `b6cd2781` | No lost write and no wrong read. It found [one late error](../bugs/nbdkit-flush-after-revocation.md), and two open cases of bwrap. It did not cover scale, memory cgroups, other kernels, clock errors, corrupt metadata, `recover-root`, salvage, ttls, rotations, the order of evictions, mounts without root, or the kernel's NBD client |
+| A cluster of 0.4.0 upgrades, rolls back, upgrades and finalizes under checked load | `b6cd2781` | Passed |
+| The simulated fleet's `lose-node` and `lose-root`, on 1,000 nodes | `b6cd2781` | Passed, after [the fix of the status](../bugs/busy-cluster-never-healthy.md). The node's rebuild took 10.1 s |
+| `make test` | `d2ec0c58` | `test_early_upload_is_replaced_after_changes_without_an_event` failed once. Its pause outlasted the attachment's 9.5 s, although the whole test takes 3 s. Other overload tests were pinned to CPUs that it assumes to be its own, which is the probable cause. It then passed 20 times |
+| `make test-kernels`, with 16 emulated guests | `f3464026` | **Not passed.** The messages that we read were timeouts, lapsed attachments and leases, or I/O errors, and no history had wrong data. Most of those tests passed alone. Two lacked `/dev/net/tun`, which guests now have |

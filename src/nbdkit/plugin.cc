@@ -215,7 +215,12 @@ int read_range(void*, void* buffer, std::uint32_t length, std::uint64_t offset, 
   return complete_request(check_read_backoff().and_then([&] {
     return get_device()
         .read(offset, {static_cast<std::byte*>(buffer), length})
-        .or_else([](const Error& error) { read_backoff.record_failure(error, read_boot_clock()); });
+        .or_else([](const Error& error) {
+          // A refusal takes no timeout, and a write must reach the attachment in order to end it.
+          if (error.code != ErrorCode::kPermissionDenied) {
+            read_backoff.record_failure(error, read_boot_clock());
+          }
+        });
   }));
 }
 

@@ -80,6 +80,22 @@ def test_nbdkit_applies_the_writes_of_a_connection_in_order(cluster):
             assert connection.pread(1, 0)[0] == len(pages) - 1
 
 
+def test_flush_through_nbdkit_fails_after_a_write_with_a_revoked_token(cluster):
+    client, token_id = cluster.issue_token("--tenant", "default")
+    with export_with_nbdkit(client, PLUGIN_PATH, "--threads=1", "volume=disk") as export:
+        connection = export.connect_nbd()
+        connection.pwrite(b"first", 0)
+        cluster.run("token", "revoke", token_id)
+
+        with pytest.raises(nbd.Error):
+            connection.pread(5, 0)
+        with pytest.raises(nbd.Error):
+            connection.pwrite(b"later", 0)
+        with pytest.raises(nbd.Error):
+            connection.flush()
+    assert cluster.read_volume("disk", 5) == b"first"
+
+
 @pytest.mark.long_fault
 @pytest.mark.parametrize("is_read_only", [True, False])
 def test_queued_reads_through_nbdkit_fail_within_the_bound(cluster, is_read_only):

@@ -93,6 +93,17 @@ def test_early_orphan_that_fails_before_its_container_ends_prevents_the_seal(clu
     Job(cluster, "seal", container).assert_incomplete("ended with exit_code=3 in a container")
 
 
+@requires_exit_info
+@mark_known_issue("a background bwrap below another reaper looks like a container with a shell",
+                  failure="assert (0, True) ==")
+def test_orphan_that_fails_in_bwrap_below_another_reaper_prevents_the_seal(cluster):
+    orphan = "(until test -e adopted; do sleep 0.1; done; echo first > $0/a; touch ready; exit 3)"
+    inner = format_container(f"{orphan} &", "bwrap --dev-bind / / --proc /proc --unshare-pid")
+    script = f"{inner} & wait; touch adopted; {UNTIL_NOTICED}"
+    container = format_container(script, "unshare --pid --fork --mount-proc")
+    Job(cluster, "seal", container).assert_incomplete("ended with exit_code=3 in a container")
+
+
 def test_first_process_may_handle_the_failure_of_a_caller_of_system(cluster):
     child = "import os, sys; os.system(f'echo first > {sys.argv[1]}/a; sleep 1'); sys.exit(1)"
     script = f"{PYTHON_RUNTIME} {sys.executable} -c {shlex.quote(child)} $0; sleep 1"
