@@ -406,11 +406,11 @@ TEST_P(DelayedRequest, APausedCallerDoesNotRepeatACancelledDrain) {
   EXPECT_ERROR(drain.wait_for_result(), ErrorCode::kUnknownOutcome);
 }
 
-enum class LeaderFault { kWarmRestart, kFailover };
+enum class LostAttemptFault { kWarmRestart, kFailover };
 
 // The root leadership ends before the first attempt of a call has started. Each call directly
 // follows an opposite change, which its retry must not take for a later one.
-class LostAttempt : public testing::TestWithParam<LeaderFault>, protected CloneScenario {
+class LostAttempt : public testing::TestWithParam<LostAttemptFault>, protected CloneScenario {
  protected:
   template <typename Method, typename... Arguments>
   auto call_with_lost_attempt(Method method, const Arguments&... arguments) {
@@ -427,13 +427,13 @@ class LostAttempt : public testing::TestWithParam<LeaderFault>, protected CloneS
     cluster.advance_time(50ms);
     network.set_frame_filter({});
     EXPECT_TRUE(is_lost);
-    if (GetParam() == LeaderFault::kWarmRestart) {
+    if (GetParam() == LostAttemptFault::kWarmRestart) {
       leader.crash_daemon();
     } else {
       leader.pause_host();
     }
     auto result = call.wait_for_result();
-    if (GetParam() == LeaderFault::kFailover) {
+    if (GetParam() == LostAttemptFault::kFailover) {
       leader.resume_host();
     }
     return result;
@@ -443,7 +443,8 @@ class LostAttempt : public testing::TestWithParam<LeaderFault>, protected CloneS
 };
 
 INSTANTIATE_TEST_SUITE_P(Faults, LostAttempt,
-                         testing::Values(LeaderFault::kWarmRestart, LeaderFault::kFailover));
+                         testing::Values(LostAttemptFault::kWarmRestart,
+                                         LostAttemptFault::kFailover));
 
 TEST_P(LostAttempt, ARetryDrainsANode) {
   const SimulatedNode& node = cluster.get_node(6);
