@@ -125,6 +125,8 @@ Of 15,000 new seeds at `4a1d4e0f`, three failed. Some thousands more ran on late
 | 5004346 | A paused reader's session had ended, as it must after a reset of its connection. The check asked the reader's lease, which its frozen clock had kept valid. It now sends a poll | Fixed in the check |
 | 5043490 | Four faults in a row delayed a reader's loads, beside a writer that made a checkpoint at nearly every change. The reader gave up [after 6 s of loads](../bugs/outage-counted-as-reloads.md) | Open, with no attempt |
 | 7001701 | The successor had its attachment after 8.4 s, and no write within the remaining 1.9 s, probably because of a reader's lease | Open, as a [late takeover](../bugs/consecutive-waits.md) |
+| 7036149 | A bit flipped at offset 0 of a page, and the node then owned one page more than it referred to. A log page has its link there, which is only checked to be a page of the same replica. That cause is from reading | Open, with no attempt. A checksum would change the segment's format, and a copy of the links in the heap would not cover a restart |
+| 7015759 | A leader stepped down 2.4 s after the cut of one pair of hosts | Open, and not traced |
 | 1202109 | It failed for 0.4.0, then passed by chance. The successor waits 6.4 s for its attachment, and then reads 2.1 MB and writes over 1 MB through a budget that the seed limits to 56 KB | Open. It has moved from `seeds.txt` to a test that is expected to fail |
 
 **The fleet.** On 1,000 nodes at `4a1d4e0f`, 18 of the 20 scenarios passed, in 2 to 65 minutes and about 7 GB each. `lose-rack` was stopped after 50 minutes, in the middle of its rebuild, and then passed on 100 nodes.

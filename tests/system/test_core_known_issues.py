@@ -39,6 +39,16 @@ def test_takeover_with_large_transfers_on_a_small_budget():
     run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 1202109)
 
 
+@mark_known_issue("the link between two pages of a log has no checksum", failure="owns page_count=")
+def test_corrupt_link_of_a_log_page_stops_its_replica():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7036149)
+
+
+@mark_known_issue("a cut between two machines can cause an election", failure="expected at most 2")
+def test_cut_pair_causes_no_election():
+    run_command(BUILD_DIRECTORY / "tests" / "ramvol-sim", "--seed", 7015759)
+
+
 @mark_known_issue("writes wait for the end of a copy once its log is full",
                   failure="writer.write_bytes(")
 def test_writes_beyond_a_full_copy_log():
