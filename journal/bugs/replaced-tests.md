@@ -261,3 +261,8 @@ The new and changed tests of mounts, jobs and commands ran 20 times, with 10 or 
 - Another read the command line of every process on the machine. That can block on another test's mount, and psutil can fail on a process that exits.
 
 Only tests in a guest call `sync`, so none waits for another test's paused writer. The new tests of a corrupt free page and of a drain beside a lost volume both fail with the programs of `4a1d4e0f`.
+
+### A reader of 0.4.0 that has missed the finalization
+
+`test_mounts_of_0_4_0_continue_although_they_have_missed_the_finalization` failed once with `EBUSY` in an `open`. Such a reader gets `busy` once, which [can fail one call](../../docs/design/feature-levels.md#refused-releases).
+The test assumed that a preceding `access` always took that failure. It now accepts one `EBUSY` from the `open`, and no other error, and keeps its checks of the data. Without the `access`, 3 of 36 runs took that path, and all passed.

@@ -1,5 +1,6 @@
 """The programs of releases before 0.4.0 are refused, and the data that they stored still opens."""
 
+import contextlib
 import errno
 import os
 import time
@@ -200,7 +201,12 @@ def test_mounts_of_0_4_0_continue_although_they_have_missed_the_finalization(unf
             finalize_and_upgrade(cluster)
 
         wait_until(lambda: os.access(reader.path / "file", os.R_OK), "the reader had resumed")
-        with cache_file(reader.path / "file") as (read_mapped_data, *_):
+        with contextlib.ExitStack() as exit_stack:
+            try:
+                read_mapped_data, *_ = exit_stack.enter_context(cache_file(reader.path / "file"))
+            except OSError as error:  # The refusal of the reader's older request can fail one call.
+                assert error.errno == errno.EBUSY
+                read_mapped_data, *_ = exit_stack.enter_context(cache_file(reader.path / "file"))
             overwrite_file(writer.path / "file", b"new")
             assert read_mapped_data() == b"new"
         assert_open_file_is_kept(writer, reader)
